@@ -19,6 +19,18 @@ with an earlier import. UUIDs and hashes are exempt, and so are URNs and URLs of
 A next day's table that differs in half its rows or fewer, or has only two, passed for a few mended cells.
 [That line has since been moved](bugs/a-table-that-differs-in-few-rows-replaces-the-last.md).
 
+## Is there one simpler rule?
+| Rule | Verdict |
+|---|---|
+| Keep both readings as a conflict wherever a row changes | Promise 33 has a corrected file replace its rows, and most changed rows are corrections |
+| Conflicts only where the file is now refused | The same thresholds, and two days' counts are still no two readings of one |
+| One changed cell always replaces | `5 0 0` and then `7 0 0` is a form that was filled in twice |
+| Go by the file's time, or its folder | A logger and a person both save over the last file |
+
+So each threshold only says which of two users with the same bytes pays: [that is a proved limit](proved-limits.md#tables). One was wrong. A count
+that stayed blank weighed against a correction, so the only count of a table could not be mended. It now says nothing either way, and a count that
+moves to another row is doubted.
+
 ## A mended row with a made id
 A row that is gone and one that is new are a pair if they differ in one of species, place, date and event
 (`internal/db/importer/mended.go`). For a date, all other cells must agree, as each day has the same species at the
@@ -44,6 +56,8 @@ row whose mended date was that early counts twice, and such a log with its newes
 **Another wrong guess:** that two rows' sketches can be compared as they are. A value that ends its id has the hash 0, and one
 count in sixteen is the last digit of a hashed id by chance.
 
-A row in which two of the four are mended at once, or the date and another cell, is still a new record, with the old one named as `gone`. A daily log
+Two of the four with all else alike, or the date with other cells, make a loose pair, if the new row stands before some kept one. That refuses the
+file, and never deletes. A last row that is mended so has the bytes of a log's next one, and is a new record, with the old one named as `gone`.
+**Rejected:** to doubt any gone row beside a new one in the middle of the file. A row stays gone for ever, so each later insertion would be refused. A daily log
 of fixed sites with no ids and no counts is refused, until each day's file has its own name. The thresholds are
 judgements, and were not fitted to data.

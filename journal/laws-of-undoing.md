@@ -35,6 +35,13 @@ In four commands the first run broke "redo" 1,545 times, "redo all" 617 times an
 
 **A wrong guess:** that any two deleted records with only marks are alike. A delete at sea leaves such a record too, and the oracle showed a redo undoing it.
 
+## An undo is tried out
+Of 4,000 histories, 66 breaches were of the four laws in which nothing is written after the target. They had some eight causes, and each would have been one more
+case. But there the right result is known: it is the record before. So `rewrite.go` applies what the cases would write, and if that shows otherwise, writes the earlier record
+whole. That left one of the 66. Only a record with a conflict, or something undone, pays for the trial.
+
+**A wrong guess:** that a record is as its target left it if it looks so. A concurrent undo of the row that the target replaced shows nothing, and must outlast this one.
+
 ## What is left
 `TestKnownBugUndosOfTangledHistoriesBreakALaw` has a shrunk history for each law. Nearly all have a record with several rows, or a revert of a revert, and concurrent
 edits. Mostly a conflict comes or goes. But a value that was in conflict can be dropped, and after "redo all" a few show another value. Each fix so far has been one

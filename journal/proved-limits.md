@@ -69,6 +69,9 @@ No commit is lost in any of these.
 ### Tables
 Check a new kind of file with `import --dry-run`. `revert` undoes an import.
 
+- **A second table that differs from the first in a few cells replaces it,** if it has the same ids and no other date. One user has mended a
+  count of 5 to 7, and another has counted 7 the next day: their folders, files and commands are the same. The first is promised a correction
+  with no option or conflict, and the second that nothing is lost. Date the rows. [Why](tables-that-share-ids.md#what-that-left).
 - **At sea, a file without ids is doubled if another member imported it with folder version 10 or earlier,** and it has loose accents
   or a heading such as `eventDate (UTC)`. A warning counts and names those rows. Import such a file in port, or revert one of the two imports.
   [Why](testing-from-outside.md#what-is-left-of-them). `TestKnownBugARowWhoseIDWasMadeWithoutItsDateIsDoubledAtSea`

@@ -18,9 +18,9 @@ func reviewCommand(a *app) *cobra.Command {
 		Use:   "review [--since ROOT]",
 		Short: "Show, by member, what has come since the last publication",
 		Long: `Review lists each member who has made commits since the root that this peer last
-published, or since the beginning if it has published none. It counts the records that
-those commits edit, by how they now differ from that root, and their breaches of the
-rules. So what has been undone or mended no longer counts.
+published, or since the beginning if it has published none. Each difference from that
+root, and any breach of the rules in it, counts for the member who wrote the value. So
+what has been undone or mended counts for nobody.
 
 Give the same root to log or revert, with --author and --since, to see or undo a member's commits.`,
 		Example: "  tidewater review --since last-week",

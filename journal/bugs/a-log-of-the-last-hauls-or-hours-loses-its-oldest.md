@@ -16,8 +16,7 @@ if a whole haul has gone and another has come at one end of the file. A row with
 
 **Cost, and what is left.** To rename the first or last haul of a log without ids, or to mend a date to after all others,
 takes a delete first. With `--corrects`, the newest hour does replace the oldest, as it is the same bytes as a mended time.
-To mend the only count of an undated table takes `--corrects`. That breaks the set-up of the reproduction `restored-image-leaves-a-row-out`,
-which passes once its second import has that option.
+To mend the only count of an undated table took `--corrects`, [for a while](../another-table-or-a-correction.md#is-there-one-simpler-rule).
 
 **Test.** `TestImport_RefusesToCorrectByWhatMayBeTheNextDaysLog`, `TestImport_RefusesWhatMayBeTheNextHoursLog` and
 `TestImport_TellsTheNextDaysCountsFromAFewMendedCells`.

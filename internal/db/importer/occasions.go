@@ -5,7 +5,7 @@ import (
 )
 
 // A made id tells the species and the haul or day, and a repeat's number tells nothing. So a row of the next day or hour can
-// come to the id of one that has left the file. See journal/bugs/a-log-of-the-last-hauls-or-hours-loses-its-oldest.md.
+// come to the id of one that has left the file. See journal/bugs/a-later-row-takes-a-gone-rows-id.md.
 
 // occasions finds the changed rows that may be such.
 type occasions struct {

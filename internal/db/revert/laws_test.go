@@ -234,7 +234,7 @@ func TestLaws_InEveryShortHistory(t *testing.T) {
 	t.Logf("%d histories", histories)
 }
 
-// Only two laws hold in all of these. The known bug has a history that breaks each of the others.
+// The known bug has a history that breaks each of the laws that are not tried here.
 func TestLaws_InLongHistories(t *testing.T) {
 	t.Parallel()
 	for seed := range *lawSeeds {
@@ -250,9 +250,7 @@ func TestLaws_InLongHistories(t *testing.T) {
 }
 
 var breakers = map[string]string{
-	"redo":          "a put; b syncs delete; a patch-x; b syncs import; b stale-sheet; b undo 0; a undo 2",
-	"redo all":      "a put; a patch-x; b syncs import; b undo 0; a undo 1",
-	"order":         "a put; b syncs patch-y; a delete; a syncs undo 2; b syncs undo 3",
+	"order":         "a put; b syncs patch-y; a syncs patch-y; b syncs put; a undo 2; b syncs undo 3",
 	"apart":         "a put; b syncs patch-x; a syncs undo 1; a undo 2; b patch-x; a syncs undo 1; a undo 5",
 	"apart, listed": "a put; a patch-y; a put; a patch-y",
 }
@@ -282,6 +280,20 @@ func TestUndoOfAPatchBringsBackNoValueOfAnUndoneRow(t *testing.T) {
 	}
 	p := playOf(t, "b put; b patch-x; b import; b undo 0; a syncs put; a undo 4; a undo 1") // which broke the law of redo
 	p.judge(p.failing("apart, listed"))
+}
+
+func TestLaws_InTangledHistories(t *testing.T) {
+	for _, story := range []string{
+		"a put; b syncs delete; a patch-x; b syncs import; b stale-sheet; b undo 0; a undo 2",
+		"a put; a patch-x; b syncs import; b undo 0; a undo 1",
+		"a put; b syncs patch-y; a delete; a syncs undo 2; b syncs undo 3",
+		"a put; b syncs import; a delete; b undo 0; b syncs put",
+		"a put; b syncs undo 0; a stale-sheet; b syncs put; b stale-sheet",
+		"b put; a syncs import; a put; a undo 2; b syncs undo 0; b patch-y; a undo 1",
+	} {
+		p := playOf(t, story)
+		p.judge(p.failing("apart, listed"))
+	}
 }
 
 // See journal/laws-of-undoing.md.

@@ -1,0 +1,17 @@
+# A later day's row replaces the record whose id it comes to
+
+**Found by** the testing of the clients and connectors.
+
+**How it showed.** Each day's table had dates and no ids, and numbered its hauls from 1. The next day's cod of haul 1 replaced
+the last one's, with exit 0. So did the newest row of a rolling log of one site replace its oldest.
+
+**Cause.** A made id has the haul in place of the date, and a changed like row takes any free number. One changed row then passed
+for a mended cell. [The earlier fix](a-log-of-the-last-hauls-or-hours-loses-its-oldest.md) doubted only `eventTime`.
+
+**Fix.** A mended row stays in its place, and within its file's days. So a file is refused if a changed like row doesn't follow the
+one whose number is before its own, whatever the column. So it is if a row with a made id gets a date after all others, or any
+other date while rows are gone. `internal/db/importer/occasions.go` has both.
+
+**Cost.** To mend a like row and sort the file at once takes `--corrects`, as does a mended date that becomes the latest.
+
+**Test.** `TestImport_TellsALaterOccasionUnderAMadeIDFromAMendedRow`.
