@@ -8,9 +8,9 @@ the last one's, with exit 0. So did the newest row of a rolling log of one site 
 **Cause.** A made id has the haul in place of the date, and a changed like row takes any free number. One changed row then passed
 for a mended cell. [The earlier fix](a-log-of-the-last-hauls-or-hours-loses-its-oldest.md) doubted only `eventTime`.
 
-**Fix.** A mended row stays in its place, and within its file's days. So a file is refused if a changed like row doesn't follow the
-one whose number is before its own, whatever the column. So it is if a row with a made id gets a date after all others, or any
-other date while rows are gone. `internal/db/importer/occasions.go` has both.
+**Fix.** A mended row stays in its place, and within its file's days. So under made ids, a file is refused if a changed like row doesn't follow the
+one whose number is before its own, whatever the column. So it is if a row gets a date after all others, or any other date while rows
+are gone, and if all its rows are changed or new, and some are each. `internal/db/importer/occasions.go` has these.
 
 **Cost.** To mend a like row and sort the file at once takes `--corrects`, as does a mended date that becomes the latest.
 

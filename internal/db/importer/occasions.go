@@ -9,9 +9,12 @@ import (
 
 // occasions finds the changed rows that may be such.
 type occasions struct {
+	changed  suspects
 	elsewhen suspects // they have another time of day, or don't stand where the row with their number stood
 	redated  suspects
-	// The latest dates of the redated rows, and of all others.
+	rows     int64 // whose ids have been imported
+	vouched  bool  // one of them replaces nothing
+	// The latest dates of the redated rows, and of those that replace nothing.
 	latestRedated, latestKept moment
 }
 
@@ -32,27 +35,32 @@ var timeColumn = columnOf(record.NameOf("eventTime"))
 
 // add takes a row and its last import.
 func (o *occasions) add(r *row, was sketch) {
-	is, redated := r.print.sketch(), false
-	is.compare(was, func(cell) {}, func(lost cell) {
-		c := lost.column()
-		switch dates := topicOf[c] == topicDate && isHashed(r.id()) && is.mayHave(c); {
-		case r.astray, dates && c == timeColumn:
+	is, made, lost := r.print.sketch(), isHashed(r.id()), false
+	is.compare(was, func(cell) {}, func(old cell) {
+		c := old.column()
+		if !made || topicOf[c] == topicPaperwork {
+			return
+		}
+		o.changed.add(r, c)
+		switch lost = true; {
+		case r.astray, c == timeColumn && is.mayHave(c):
 			o.elsewhen.add(r, c)
-		case dates:
+		case topicOf[c] == topicDate && is.mayHave(c):
 			o.redated.add(r, c)
-			redated = true
+			o.latestRedated = max(o.latestRedated, r.when)
 		}
 	})
-	if redated {
-		o.latestRedated = max(o.latestRedated, r.when)
-	} else {
-		o.latestKept = max(o.latestKept, r.when)
+	if o.rows++; !lost {
+		o.vouched, o.latestKept = true, max(o.latestKept, r.when)
 	}
 }
 
-// doubted returns the rows that are no plain correction. A date is one only within the days of a file that has lost no row.
-func (o *occasions) doubted(gone bool) suspects {
-	if o.elsewhen.id == nil && (gone || o.latestRedated > o.latestKept || o.latestKept == 0) {
+// doubted returns the rows that are no plain correction, given how many the file has, and whether it has lost any.
+func (o *occasions) doubted(rows int64, gone bool) suspects {
+	switch {
+	case !o.vouched && rows > o.rows: // a new table, that shares a few ids
+		return o.changed
+	case o.redated.id != nil && (gone || o.latestRedated > o.latestKept):
 		return o.redated
 	}
 	return o.elsewhen

@@ -91,7 +91,7 @@ func (p *plan) checkComparisons() error {
 				"if they are different records, give %s; if this corrects them, give --corrects", why, apart)
 		}
 	}
-	if s := p.occasions.doubted(p.result.Gone.Count > 0); s.id != nil {
+	if s := p.occasions.doubted(p.result.Lines, p.result.Gone.Count > 0); s.id != nil {
 		names := slices.Concat(p.columns.filled.list(), p.columns.lost.list())
 		return op.BadInput("this file would replace %s in record %q by a row that may be of a later haul, day or hour, so nothing was "+
 			"imported; if it is another record, keep the earlier row in the file, or give %s; if it corrects that one, give --corrects",

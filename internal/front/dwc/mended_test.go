@@ -200,6 +200,7 @@ func TestImport_TellsALaterOccasionUnderAMadeIDFromAMendedRow(t *testing.T) {
 		"hauls_count_from_1":  {"Gadus 1 1 9 2, Raja 1 1 9 3, Zeus 2 1 9 5", "Gadus 1 2 9 2, Solea 1 2 9 4, Abra 2 2 9 1", true},
 		"and_a_day_is_kept":   {"Gadus 1 1 9 2, Solea 1 2 9 3, Zeus 2 2 9 5", "Solea 1 2 9 3, Zeus 2 2 9 5, Gadus 1 3 9 2", true},
 		"and_a_day_goes_on":   {"Gadus 2 1 9 2, Raja 2 1 9 3, Zeus 1 2 9 5", "Zeus 1 2 9 5, Gadus 2 2 9 2", true},
+		"only_one_id_recurs":  {"Gadus 1 1 9 2, Raja 1 1 9 3", "Gadus 1 1 9 7, Solea 1 1 9 4", true},
 		"days_of_one_site":    {"Phoca p 1 9 11, Phoca p 2 9 12, Phoca p 3 9 13", "Phoca p 2 9 12, Phoca p 3 9 13, Phoca p 4 9 40", true},
 		"hours_of_its_own":    {"Phoca p 1 7 11, Phoca p 1 8 12, Phoca p 1 9 13", "Phoca p 1 8 12, Phoca p 1 9 13, Phoca p 1 10 11", true},
 		"the_newest_first":    {"Phoca p 1 9 13, Phoca p 1 8 12, Phoca p 1 7 11", "Phoca p 1 10 40, Phoca p 1 9 13, Phoca p 1 8 12", true},
