@@ -976,7 +976,7 @@ The tables above are as they were at that commit.
 | `a-sheet-that-shows-a-measurement-is-refused` | An export with `--fields measurement:TYPE` can't be imported again | trial of the later fixes | [Fixed](bugs/a-sheet-that-shows-a-measurement-is-refused.md) |
 | `the-same-archive-undoes-edits-after-an-upgrade` | After an upgrade, the same archive or Parquet file covers a correction and undoes a delete | trial of the later fixes | [Fixed](bugs/the-same-archive-undoes-edits-after-an-upgrade.md) |
 | `a-log-of-the-last-hauls-or-hours-loses-its-oldest` | A log of the last hauls or hours replaces its oldest record | trial of the later fixes | [Fixed](bugs/a-log-of-the-last-hauls-or-hours-loses-its-oldest.md) |
-| `a-place-stays-after-a-hybrids-sign` | A generalized name keeps a place after an `x`, and loses an unlisted epithet | trial of the later fixes | [Open in part](bugs/a-place-stays-after-a-hybrids-sign.md) |
+| `a-place-stays-after-a-hybrids-sign` | A generalized name keeps a place after an `x`, and loses an unlisted epithet | trial of the later fixes | [Fixed, but for a proved limit](bugs/a-place-stays-after-a-hybrids-sign.md) |
 | `copies-overtake-rows` | Under overload, copies overtake the rows that a side waits for, and epochs are let go uncopied | 100 stations | [Fixed](bugs/copies-overtake-rows.md) |
 | `open-walks-fill-a-station` | A station in a site that is cut off reaches 1,131 MiB | 100 stations | [Fixed](bugs/open-walks-fill-a-station.md) |
 | `a-sorter-pulls-from-itself` | A station pulls the rows that it has sorted through a stream | 100 stations | [Fixed](bugs/a-sorter-pulls-from-itself.md) |
@@ -990,3 +990,5 @@ The tables above are as they were at that commit.
 | `a-segment-built-in-part-is-not-made-again` | A segment that one side built in part is replayed when its twin is lost, though the sequencer has its epoch | the tests under load | [Fixed](bugs/a-segment-built-in-part-is-not-made-again.md) |
 | `next-days-haul-1-replaces-yesterdays`, `log-of-one-site-loses-its-oldest` | A later day's row replaces the record whose made id it comes to | clients and connectors | [Fixed](bugs/a-later-row-takes-a-gone-rows-id.md) |
 | `a-redo-leaves-out-a-put` | An undo and its redo lose a put, or a side of a conflict | the laws of undoing | [Fixed](bugs/a-redo-leaves-out-a-put.md) |
+| `flawed-position-publishes-the-haul` | A protected record's haul is published exact if its position has a flaw | clients and connectors | [Fixed](bugs/a-flawed-position-publishes-the-haul.md) |
+| `a-place-stays-after-a-higher-taxon` | A generalized name keeps a place after a higher taxon, or as its first word | clients and connectors | [Fixed](bugs/a-place-stays-after-a-higher-taxon.md) |

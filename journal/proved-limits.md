@@ -93,6 +93,9 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
   [Why](bugs/event-misses-older-imports.md#what-no-rule-can-tell). `TestKnownBugAHigherEventMissesOlderImports`
 - **A long particle between a genus and its author passes for an epithet,** so `--taxon "Lanice ould Ahmed, 2003"` finds nothing, with a hint on the
   command line. Leave the author out. [Why](testing-from-outside.md#what-is-left-of-them). `TestKnownBugALongParticleAfterAGenusPassesForAnEpithet`
+- **A generalized record is published under its genus if the classification has other species of that, and lacks its own.** `Larus marinus` and
+  `Larus iona` have one form, and nothing vouches for either. A genus is still true, and a place can't be taken back. Add the species, or set
+  `specificEpithet`. [Why](bugs/a-place-stays-after-a-hybrids-sign.md). `TestKnownBugASpeciesThatTheClassificationLacksIsGeneralizedToItsGenus`
 - **A little-known higher name passes for a genus if nothing shows its rank,** as with Scolecida. `--taxon` then finds only the records
   that name it, with a warning. Import a classification that has it. [Why](whole-taxa.md#what-is-left).
   `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus`

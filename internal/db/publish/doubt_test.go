@@ -238,12 +238,16 @@ func TestAGeneralizedNameKeepsNoWordThatNothingVouchesFor(t *testing.T) {
 		"Larus marinus Linnaeus, 1758": "Larus marinus Linnaeus, 1758", "Larus armenicus Buturlin, 1934": "Larus armenicus", "Larus iona Oban, 2019": "Larus",
 		"Larus fuscus graellsii": "Larus fuscus graellsii", "Larus fuscus graellsii iona": "Larus fuscus graellsii", "Larus iona": "Larus",
 		"Larus Fuscus": "Larus Fuscus", "Larus cf. fuscus": "Larus cf. fuscus",
+		// And it has Porifera, with a class under it, and Pagurus with nothing.
+		"PORIFERA SUNART": "PORIFERA", "Porifera iona": "Porifera", "Paguridae iona": "Paguridae", "Pagurus sunart": "Pagurus",
+		"Pagurus bernhardus": "Pagurus bernhardus", "Sunart sponge": "", "Iona sponge": "", "Sunart": "", "Sunart/2": "", "? Sunart": "?",
+		"Pecten maximus": "Pecten maximus", "Pecten sp.": "Pecten sp.", "Gadus": "Gadus", "Urophycis chuss (Walbaum, 1792)": "Urophycis chuss (Walbaum, 1792)",
 		// The record's other fields have these.
 		"Sterna hirundo longipennis": "Sterna hirundo longipennis", "Sterna hirundo Nordmann, 1835": "Sterna hirundo Nordmann, 1835",
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t, skates)
-			s.taxa("1,Larus,,", "2,Larus fuscus,1,", "3,Larus fuscus graellsii,2,")
+			s.taxa("1,Larus,,", "2,Larus fuscus,1,", "3,Larus fuscus graellsii,2,", "4,Porifera,,", "5,Calcarea,4,", "6,Pagurus,,")
 			s.commit(put("a", named(name)[0]+`,"eventRemarks":"a Dipturus","infraspecificEpithet":"longipennis","scientificNameAuthorship":"Nordmann, 1835"`))
 			s.publish()
 			if got := s.records(s.public)[0].Get("scientificName").Str; got != want {
@@ -263,6 +267,19 @@ func TestAnUnprotectedGenusTakesOnlyItsOwnSpeciesAlong(t *testing.T) {
 	s := newScene(t, skates+"unprotected: [Raja, Gadus]")
 	s.taxa("2,Dipturus,,", "3,Dipturus batis,2,", "4,Raja batis,,3", "5,Gadus,2,", "6,Gadus morhua,5,")
 	s.exactOf(named("Raja", "Raja sp.", "Gadus morhua"), named("Raja batis", "Raja battis"))
+}
+
+func TestAFlawedPositionIsShared(t *testing.T) {
+	const skate = `"scientificName":"Dipturus",`
+	at := func(lon, lat string) string {
+		return `"eventDate":"2026-05-04","decimalLongitude":` + lon + `,"decimalLatitude":` + lat
+	}
+	newScene(t, skates).exactOf([]string{at("350.5", "56.7123"), at(`"-7,5"`, `"57,5"`)}, []string{
+		skate + at("354.0124", "56.7123"), at("354.0124", "56.7123"), at("-5.9876", "56.7123"), at("354.012", "56.712"),
+		skate + at(`"-6,9876"`, `"55,7123"`), at(`"-6,9876"`, `"55,7123"`), at("-6.9876", "55.7123"),
+		skate + at("-41.25", "174.75"), at("-41.25", "174.75"), at("174.75", "-41.25"),
+		skate + at(`"(3.5)"`, `"(51.5)"`), at(`"(3.5)"`, `"(51.5)"`), skate + at("-1.5", "60.5"), at("358.5", "60.5"),
+	})
 }
 
 func TestTracksAndCellsOfAnySizeAreShared(t *testing.T) {

@@ -118,7 +118,7 @@ type field struct {
 // A generalization makes the public form of a record that is of a protected occasion.
 type generalization struct {
 	*policy
-	isKnownName  func(key string) bool
+	names        *protection
 	cell         microdegrees
 	exact, shown record.State // with the fields that are withheld, and without
 }
@@ -135,7 +135,8 @@ func (g generalization) kept(name string, value record.Text) record.Text {
 	case name == "scientificNameAuthorship" && isAuthorship(text, when):
 		return value
 	case name == "scientificName":
-		cut := nameCut{isKnown: g.isKnownName, stated: wordsOf(g.keptText(epithetField) + " " + g.keptText(lowerEpithetField))}
+		cut := nameCut{isKnown: g.names.isKnown, wary: !g.names.tree.isEmpty()}
+		cut.stated = wordsOf(g.keptText(genusField) + " " + g.keptText(epithetField) + " " + g.keptText(lowerEpithetField))
 		cut.isCited = func(rest string) bool { return isAuthorship(rest, when) && oldAuthor.MatchString(rest) }
 		if plain := cut.plainName(text, func(rest string) bool {
 			old := oldAuthor.FindStringSubmatch(rest)

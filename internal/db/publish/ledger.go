@@ -16,7 +16,7 @@ const (
 )
 
 // reading is raised by a build that publishes some record otherwise, so that its first run reads them all.
-const reading = 3
+const reading = 4
 
 // A Note is what a peer knows of its last publication to one public atlas. No publication depends on it.
 type Note struct {

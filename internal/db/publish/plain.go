@@ -66,13 +66,14 @@ var (
 	// oldAuthor is the authorship that needs no field to vouch for it, if the author is well known.
 	oldAuthor = regexp.MustCompile(`^\(?(L\.|(\pL+), ?1[789]\d\d)\)?$`)
 	// nameMark goes between the words of a name, or after them. An epithet follows a rankMark, and anything a labelMark.
-	nameMark   = regexp.MustCompile(`^(?i:(cf|aff|nr|spp?|agg|gr|indet|unid|juv|s\.\s?[ls]|n|nov|gen)\.?|[x×?]|complex|group|hybrid|sensu|lato|stricto)$`)
-	rankMark   = regexp.MustCompile(`^(subsp|ssp|var|f)\.$`)
-	labelMark  = regexp.MustCompile(`^(?i:(spp?|agg|gr|indet|unid|juv|s\.\s?[ls]|n|nov|gen|nr)\.?|complex|group|hybrid|sensu|lato|stricto)$`)
-	hybridSign = regexp.MustCompile(`^[xX×]$`)
-	latinGenus = regexp.MustCompile(`(a|us|um|is|ys|es|as|os|ops|er|on|x|o|e)$`)
-	subgenus   = regexp.MustCompile(`^(\(\p{Lu}\pL+\)|subg(en)?\. \pL+)( |$)`)
-	nameWord   = regexp.MustCompile(`^×?[\pL\pM]+(-[\pL\pM]+)?[.?]?$`)
+	nameMark    = regexp.MustCompile(`^(?i:(cf|aff|nr|spp?|agg|gr|indet|unid|juv|s\.\s?[ls]|n|nov|gen)\.?|[x×?]|complex|group|hybrid|sensu|lato|stricto)$`)
+	rankMark    = regexp.MustCompile(`^(subsp|ssp|var|f)\.$`)
+	labelMark   = regexp.MustCompile(`^(?i:(spp?|agg|gr|indet|unid|juv|s\.\s?[ls]|n|nov|gen|nr)\.?|complex|group|hybrid|sensu|lato|stricto)$`)
+	hybridSign  = regexp.MustCompile(`^[xX×]$`)
+	latinGenus  = regexp.MustCompile(`(a|us|um|is|ys|es|as|os|ops|er|on|x|o|e)$`)
+	higherTaxon = regexp.MustCompile(`(idae|inae|aceae|formes)$`)
+	subgenus    = regexp.MustCompile(`^(\(\p{Lu}\pL+\)|subg(en)?\. \pL+)( |$)`)
+	nameWord    = regexp.MustCompile(`^×?[\pL\pM]+(-[\pL\pM]+)?[.?]?$`)
 	// smallWords start a remark where an epithet could stand.
 	smallWords = strings.Fields("off near from the and with under over inside outside beside between around caught found seen taken north south east west area")
 )
@@ -87,6 +88,7 @@ func isAuthorship(text, date string) bool {
 // word stays only where a name must have one, or if something else vouches for it.
 type nameCut struct {
 	isKnown func(key string) bool  // as protection.isKnown
+	wary    bool                   // there is a classification, so a name that it lacks must look Latin
 	stated  []string               // the record's own epithets
 	isCited func(rest string) bool // whether a text is an authorship of the last century or before, by anybody
 	cased   bool                   // the text is not all in capitals
@@ -98,6 +100,10 @@ func (c *nameCut) takes(before, word, rest string) bool {
 	after, _, _ := strings.Cut(rest, " ")
 	bare, isSmall := plainLetters(strings.Trim(word, "×?")), !c.cased || word == strings.ToLower(word)
 	switch {
+	case len(c.name) == 0 && c.wary && !c.isKnown(bare) && !slices.Contains(c.stated, bare):
+		if !c.mayBeGenus(bare, after, rest) {
+			return false
+		}
 	case len(c.name) == 0:
 	case hybridSign.MatchString(before) && len(c.name) > 1:
 		if isSmall && bare != c.name[0] {
@@ -111,13 +117,25 @@ func (c *nameCut) takes(before, word, rest string) bool {
 	case c.isKnown(strings.Join(c.name, " ") + " " + bare), slices.Contains(c.stated, bare), slices.Contains(c.name, bare):
 	case !isSmall || len(bare) <= 2 || slices.Contains(smallWords, bare) || labelMark.MatchString(before):
 		return false
-	case c.isKnown(strings.Join(c.name, " ")+" ") && !c.isCited(rest):
+	case len(c.name) == 1 && higherTaxon.MatchString(c.name[0]):
+		return false
+	case (c.isKnown(strings.Join(c.name, " ")+" ") || c.wary && !looksLatin(bare)) && !c.isCited(rest):
 		return false
 	case len(c.name) > 1 && !rankMark.MatchString(before):
 		return false
 	}
 	c.name = append(c.name, bare)
 	return true
+}
+
+// mayBeGenus reports whether a first word that nothing vouches for has the ending of a name, or goes on as one does.
+func (c *nameCut) mayBeGenus(word, after, rest string) bool {
+	if after = strings.TrimRight(after, ",;:"); after == "" {
+		return latinGenus.MatchString(word)
+	}
+	next := plainLetters(after)
+	return looksLatin(next) || next == word || slices.Contains(c.stated, next) || c.isKnown(word+" "+next) ||
+		nameMark.MatchString(after) || subgenus.MatchString(rest) || c.isCited(rest) || c.isCited(strings.TrimSpace(rest[len(after):]))
 }
 
 // plainName returns the start of a text that is a scientific name, without a subgenus that nothing vouches for.
@@ -143,7 +161,11 @@ func (c nameCut) plainName(text string, isAuthorship func(string) bool) string {
 		case nameMark.MatchString(word) || rankMark.MatchString(word):
 		case nameWord.MatchString(word) && c.takes(last, word, strings.TrimSpace(strings.Join(words[i+1:], " "))):
 		case i == 0:
-			return words[0][:len(words[0])-len(strings.TrimLeftFunc(words[0], unicode.IsLetter))]
+			start := words[0][:len(words[0])-len(strings.TrimLeftFunc(words[0], unicode.IsLetter))]
+			if nameWord.MatchString(word) || !c.takes("", start, "") {
+				return ""
+			}
+			return start
 		default:
 			return strings.Join(kept, " ")
 		}

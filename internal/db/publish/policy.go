@@ -94,10 +94,10 @@ func (p *policy) noteTellingEvents(s record.State, set ruleSet) (found bool) {
 }
 
 // publicForm returns the public id and fields of a record that is not withheld.
-func (p *policy) publicForm(id []byte, s record.State, m mark, isKnownName func(string) bool) (publicID, fields []byte) {
+func (p *policy) publicForm(id []byte, s record.State, m mark, names *protection) (publicID, fields []byte) {
 	fields, telling := p.fieldsOf(m.sets).strip(id, s)
 	if m.cell > 0 {
-		fields = generalization{p, isKnownName, microdegrees(m.cell), s, stateOf(fields)}.fields()
+		fields = generalization{p, names, microdegrees(m.cell), s, stateOf(fields)}.fields()
 	}
 	if m.cell > 0 || telling {
 		id = p.hasher.recordID(id)

@@ -319,7 +319,7 @@ func (p *protection) idle() (idle []string) {
 }
 
 // isKnown reports whether a key is that of a name in the rules or in a classification. With a space at its end, it
-// asks whether a classification has species of that genus.
+// asks whether a classification has lower taxa of that one.
 func (p *protection) isKnown(key string) bool {
 	words := wordsOf(key)
 	return p.tree.lists(key) || len(words) > 0 &&

@@ -255,7 +255,7 @@ func (r *run) judgeRecord(c change) {
 		r.want.addBoth(r.policy.hasher, c.id, row{kind: withheld})
 		return
 	}
-	id, fields := r.policy.publicForm(c.id, c.after, m, r.taxa.isKnown)
+	id, fields := r.policy.publicForm(c.id, c.after, m, r.taxa)
 	if r.result.Records++; m.cell > 0 {
 		r.result.Generalized++
 		r.traces.noteNext(id, fields)

@@ -37,7 +37,7 @@ func FuzzReaders(f *testing.F) {
 		whereaboutsOf(s).eachShelf(true, nil, func(_ key, s spot) { s.meets(s.stretch) })
 		p.datasets.ofRecord(e.ID, s)
 		for _, cell := range []int32{taxa.cellOf(s), 1e6} {
-			id, fields := p.publicForm(e.ID, s, mark{cell: cell}, taxa.isKnown)
+			id, fields := p.publicForm(e.ID, s, mark{cell: cell}, taxa)
 			err := record.Edit{Op: record.Put, ID: id, Fields: fields}.Validate()
 			if date := textOf(stateOf(fields), record.NameOf("eventDate")); err != nil || cell > 0 && strings.ContainsAny(date, "Tt:. ") && !strings.HasSuffix(date, "/..") {
 				t.Fatalf("%s: %v", record.AppendJSON(nil, id, fields), err)

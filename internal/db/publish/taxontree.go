@@ -16,7 +16,7 @@ import (
 // name that one of them has put under a protected taxon stays there. A nil tree takes no entry.
 type taxonTree struct {
 	down    []link
-	listed  []key        // the keys of all names, and of each species' genus with a space after it
+	listed  []key        // the keys of all names, and of each genus or higher taxon that has lower ones with a space after it
 	entries *extsort.Set // by name: a node, after a byte that says whether the name is its own or only stands for it
 	w       *extsort.Writer
 }
@@ -41,6 +41,9 @@ func (t *taxonTree) add(e record.Edit) error {
 		t.down, t.listed = append(t.down, link{nodeKey(up), nodeKey(node)}), append(t.listed, xxh3.HashString(node.Key))
 		if genus, _, isSpecies := strings.Cut(node.Key, " "); isSpecies {
 			t.listed = append(t.listed, xxh3.HashString(genus+" "))
+		}
+		if !strings.Contains(up.Key, " ") {
+			t.listed = append(t.listed, xxh3.HashString(up.Key+" "))
 		}
 		if add(node.Key, ownName, node); strings.Contains(up.Key, " ") && !strings.HasPrefix(node.Key, up.Key) {
 			add(node.Key, otherName, up) // it is a synonym in this meaning
@@ -101,6 +104,8 @@ func (t *taxonTree) descend(top key, rule *protected, within map[key][]*protecte
 		}
 	}
 }
+
+func (t *taxonTree) isEmpty() bool { return t == nil || len(t.listed) == 0 }
 
 // lists reports whether a classification has had a name.
 func (t *taxonTree) lists(name string) (found bool) {

@@ -83,22 +83,40 @@ func whereaboutsOf(s record.State) whereabouts {
 	w := whereabouts{events: eventsOf(s), days: daysOf(s)}
 	if lon, lat, placed := index.Microdegrees(s); placed {
 		w.addPoint(point{lon, lat})
+	} else { // a flawed position tells a reader as much
+		_, x, y, _ := s.Indexed()
+		w.addWritten(string(x.Unescaped(nil)), string(y.Unescaped(nil)))
 	}
-	lon, lat := textOf(s, longitudeAsWritten), textOf(s, latitudeAsWritten)
-	if p, ok := readPoint(spelling.Longitude.Read(lon).Degrees, spelling.Latitude.Read(lat).Degrees); ok {
-		w.addPoint(p)
-	}
-	for _, written := range []string{lat + lon, textOf(s, coordinatesField)} {
-		if strings.ContainsAny(written, "123456789") {
-			w.points = append(w.points, xxh3.HashString(fold(written)))
-		}
-	}
+	w.addWritten(textOf(s, longitudeAsWritten), textOf(s, latitudeAsWritten))
+	w.addText(textOf(s, coordinatesField))
 	w.addShape(s.Lookup(footprintField).Bytes)
 	w.addWords(textOf(s, locationField), len(w.points) > 0)
 	for _, field := range localityFields {
 		w.addWords(textOf(s, field), len(w.points)+len(w.events) > 0)
 	}
 	return w
+}
+
+// addWritten takes a position in any spelling. Its longitude may count to 360, or have changed places with its latitude.
+func (w *whereabouts) addWritten(lon, lat string) {
+	w.addText(lat + lon)
+	p, ok := readPoint(spelling.Longitude.Read(lon).Degrees, spelling.Latitude.Read(lat).Degrees)
+	if !ok {
+		return
+	}
+	if w.addPoint(p); max(p.lat, -p.lat) > int64(maxLatitude) {
+		p = point{p.lat, p.lon}
+		w.addPoint(p)
+	}
+	if p.lon > int64(maxLongitude) {
+		w.addPoint(point{p.lon - 2*int64(maxLongitude), p.lat})
+	}
+}
+
+func (w *whereabouts) addText(position string) {
+	if strings.ContainsAny(position, "123456789") {
+		w.points = append(w.points, xxh3.HashString(fold(position)))
+	}
 }
 
 func (w *whereabouts) addWords(words string, hasBetter bool) {
