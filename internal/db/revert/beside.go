@@ -250,6 +250,8 @@ func (u undoing) doubled(changed names) names {
 	known := map[record.Dot]bool{}
 	u.after.stored.Sources(func(s record.Source) { known[s.Kin().Commit] = true })
 	undone := u.now.undone()
+	// Every revert leaves a mark. To ask of the others too would need commits that a boat may lack.
+	mayBeLater := func(s record.Share) bool { return s.Mark.Stands() && changed.has(markField) }
 	for _, s := range u.now.shares {
 		if by := s.Kin().Commit; s.Undone && u.now.stamps.HasStandingRow() {
 			continue // it is left over from before its row was redone
@@ -257,7 +259,7 @@ func (u undoing) doubled(changed names) names {
 			continue // it took back another row
 		} else if s.Part > 0 && by == u.origin {
 			own = append(own, heldBy(s)...)
-		} else if s.Part > 0 && !known[by] && !u.sight.saw(s.Dot, u.origin) {
+		} else if s.Part > 0 && !known[by] && (u.now.live() && !mayBeLater(s) || !u.sight.saw(s.Dot, u.origin)) {
 			others = append(others, heldBy(s)...)
 		}
 	}
