@@ -470,7 +470,7 @@ Each group has its worst first.
 | `late-tag-makes-a-collected-root-known` | In port, a query of a late tag waits before it says collected, and another boat's tag of that root exits 1 but is saved (regression) | fixes | [Fixed](bugs/late-tag-makes-a-collected-root-known.md) | `TestALateTagDoesNotMakeACollectedRootKnown` |
 | `short-silence-dooms-a-read-at-sea` | At sea, a read of a neighbour's commit exits 3 if the boat with its base's commits is silent for 5 s (regression) | fixes | [Fixed](bugs/short-silence-dooms-a-read-at-sea.md) | `TestNeighboursCommit_IsReadAfterAShortSilence`, `TestNeighboursCommit_IsReadAfterAVainSearch` |
 | `each-read-of-a-neighbours-root-waits` | Once a neighbour has gone, each read of its commit's root takes 2 s, though all is aboard (regression) | fixes | [Fixed](bugs/each-read-of-a-neighbours-root-waits.md) | `TestNeighboursCommit_IsReadAgainWithoutAsking` |
-| `paused-neighbour-hides-the-others` | At sea, one paused neighbour makes reads of a healthy neighbour's commits exit 3 | fixes | [Open](bugs/paused-neighbour-hides-the-others.md) | `TestKnownBugASilentNeighbourHidesTheOthers` |
+| `paused-neighbour-hides-the-others` | At sea, one paused neighbour makes reads of a healthy neighbour's commits exit 3 | fixes | [Fixed](bugs/paused-neighbour-hides-the-others.md) | `TestNeighboursCommit_IsReadPastASilentNeighbour` |
 | `neighbours-patch-is-still-unreadable` | At sea, the root of a neighbour's patch exits 3 if that boat left port later and keeps only a species or a box | fixes | [Open](bugs/neighbours-patch-is-still-unreadable.md) | `TestKnownBugANeighboursPatchOnANewerRootCannotBeReadAtSea` |
 | `sheet-move-keeps-old-cruise` | A sheet moves a record to another haul, and leaves it in its old cruise | clients | [Fixed](bugs/sheet-move-keeps-old-cruise.md) | `TestUpdateOfEvents/moved_among_imported_records` |
 | `fread-doubles-quotes` | An export that has been through R's data.table turns every list into broken text | clients | [Fixed](bugs/fread-doubles-quotes.md) | `TestUpdateColumn/doubled_quotes` |
@@ -1007,3 +1007,10 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `a-redo-leaves-out-a-put` | An undo and its redo lose a put, or a side of a conflict | the laws of undoing | [Fixed](bugs/a-redo-leaves-out-a-put.md) |
 | `flawed-position-publishes-the-haul` | A protected record's haul is published exact if its position has a flaw | clients and connectors | [Fixed](bugs/a-flawed-position-publishes-the-haul.md) |
 | `a-place-stays-after-a-higher-taxon` | A generalized name keeps a place after a higher taxon, or as its first word | clients and connectors | [Fixed](bugs/a-place-stays-after-a-higher-taxon.md) |
+| `a-history-fills-its-asker` | A `history` of some hundreds of MB takes the peer that asks for it past 700 MiB | limits | [Fixed](bugs/history-of-a-large-record-exhausts-a-station.md#the-asker) |
+| `swap-between-roots-ends-exports` | After a swap between boats on different roots, a kept area can't be exported | links | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
+| `another-laptops-journal-hides-a-commit` | A synced drive that keeps one laptop's packs and the other's journal leaves a saved record out of the head | orders of work on a synced drive | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md#after-both-have-collected) |
+| `dry-run-misses-own-edits` | `sync --dry-run` can be 100 kB short if the boat has edited a kept data set | the dry run's measurements | [Fixed](bugs/dry-run-misses-own-edits.md) |
+| `json-bodies-at-once-exhaust-memory` | Twelve large JSON commits at once take a peer to 1,150 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `parquet-exports-exhaust-memory` | GeoParquet exports at once, or one of very many fields, take a peer past 1 GiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `summaries-of-long-values-exhaust-memory` | Summaries at once by long values take a peer to 1,550 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
