@@ -671,7 +671,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 
 ## Since `30dd7ed6`
 A bug is called fixed here if its reproduction passes. Its account names the test, and says what is left of its kind.
-The tables above are as they were at that commit.
+The tables above are as they were at that commit. [The wrong answers that were known then](what-is-left-of-answers.md) have a table of their own.
 
 | | Fixed | Open |
 |---|---|---|
@@ -916,11 +916,11 @@ The tables above are as they were at that commit.
 | `retired-station-confirms-a-hand-over` | A station whose `retire` has exited 0 still counts as one of a hand-over's two disks | recorded check | [Fixed](bugs/retired-station-confirms-a-hand-over.md) |
 | `archive-drops-records-that-look-like-headings` | An archive's records are dropped as headings, or the archive is refused, if two cells are their columns' names | clients | [Fixed](bugs/archive-drops-records-that-look-like-headings.md) |
 | `archive-loses-a-field-named-credits` | The round trip of an archive drops a record's own field `credits`, if some record has a field named `root` | clients | [Fixed](bugs/archive-loses-a-field-named-credits.md) |
-| `no-margin-drops-records-of-a-species` | `_margin=none` beside a polygon also leaves out, in silence, a species' records whose name has an odd space | clients | Open |
+| `no-margin-drops-records-of-a-species` | `_margin=none` beside a polygon also leaves out, in silence, a species' records whose name has an odd space | clients | [Fixed](bugs/one-name-in-many-spellings.md) |
 | `short-pause-gives-a-part-of-a-species` | If a station pauses for a few seconds, a boat's search, `keep` and `update` by species take 2 of 1,002 records, and exit 0 | clients | [Fixed](bugs/short-pause-gives-a-part-of-a-species.md) |
-| `species-misses-a-letter-with-two-accents` | `--species` misses a name in which a letter has one of its two accents loose, though `checklist` counts it under that name | clients | Open |
-| `species-search-downloads-other-species` | A search for a species downloads every record of its genus whose name has a no-break space | clients | Open |
-| `summary-splits-a-name-that-filters-join` | `summary --by` gives one name several lines that look alike, each with a part of its count and sum | clients | Open |
+| `species-misses-a-letter-with-two-accents` | `--species` misses a name in which a letter has one of its two accents loose, though `checklist` counts it under that name | clients | [Fixed](bugs/one-name-in-many-spellings.md) |
+| `species-search-downloads-other-species` | A search for a species downloads every record of its genus whose name has a no-break space | clients | [Fixed](bugs/one-name-in-many-spellings.md) |
+| `summary-splits-a-name-that-filters-join` | `summary --by` gives one name several lines that look alike, each with a part of its count and sum | clients | [Fixed](bugs/one-name-in-many-spellings.md) |
 | `where-misses-a-padded-number-that-sums-count` | A condition misses a number in a string with a space around it, which `--sum` and `--max` count | clients | [Fixed](bugs/where-misses-a-padded-number-that-sums-count.md) |
 | `atlas-made-from-an-export-doubles-rows-silently` | In an atlas that was made from an older one's export, an import at sea doubles rows with no warning | operator's tools | [Fixed](bugs/atlas-made-from-an-export-doubles-rows-silently.md) |
 | `back-to-leaves-given-up-rules-in-force` | After `repair --back-to`, a station goes on by rules that are in no root, and publishes by them | operator's tools | [Fixed](bugs/back-to-leaves-given-up-rules-in-force.md) |
@@ -976,7 +976,7 @@ The tables above are as they were at that commit.
 | `a-sheet-that-shows-a-measurement-is-refused` | An export with `--fields measurement:TYPE` can't be imported again | trial of the later fixes | [Fixed](bugs/a-sheet-that-shows-a-measurement-is-refused.md) |
 | `the-same-archive-undoes-edits-after-an-upgrade` | After an upgrade, the same archive or Parquet file covers a correction and undoes a delete | trial of the later fixes | [Fixed](bugs/the-same-archive-undoes-edits-after-an-upgrade.md) |
 | `a-log-of-the-last-hauls-or-hours-loses-its-oldest` | A log of the last hauls or hours replaces its oldest record | trial of the later fixes | [Fixed](bugs/a-log-of-the-last-hauls-or-hours-loses-its-oldest.md) |
-| `a-place-stays-after-a-hybrids-sign` | A generalized name keeps a place after an `x`, and loses an unlisted epithet | trial of the later fixes | [Open in part](bugs/a-place-stays-after-a-hybrids-sign.md) |
+| `a-place-stays-after-a-hybrids-sign` | A generalized name keeps a place after an `x`, and loses an unlisted epithet | trial of the later fixes | [Fixed, but for a proved limit](bugs/a-place-stays-after-a-hybrids-sign.md) |
 | `copies-overtake-rows` | Under overload, copies overtake the rows that a side waits for, and epochs are let go uncopied | 100 stations | [Fixed](bugs/copies-overtake-rows.md) |
 | `open-walks-fill-a-station` | A station in a site that is cut off reaches 1,131 MiB | 100 stations | [Fixed](bugs/open-walks-fill-a-station.md) |
 | `a-sorter-pulls-from-itself` | A station pulls the rows that it has sorted through a stream | 100 stations | [Fixed](bugs/a-sorter-pulls-from-itself.md) |
@@ -988,6 +988,25 @@ The tables above are as they were at that commit.
 | `all-copies-counts-what-is-in-a-buffer` | `all_copies` is true while some roots' top nodes are not yet on a station's disk | the shore under faults | [Fixed](bugs/all-copies-counts-what-is-in-a-buffer.md) |
 | `review-blames-a-delete-that-is-over` | `review` counts a missing field, and its breach, for a member who deleted a record that is back | the shore under faults | [Fixed](bugs/review-blames-a-delete-that-is-over.md) |
 | `a-segment-built-in-part-is-not-made-again` | A segment that one side built in part is replayed when its twin is lost, though the sequencer has its epoch | the tests under load | [Fixed](bugs/a-segment-built-in-part-is-not-made-again.md) |
+| `a-sender-of-batches-waits-for-itself` | A station stops in mid-answer, and the boat waits 18 s and fetches 2.5 times the bytes | CI | [Fixed](bugs/a-sender-of-batches-waits-for-itself.md) |
+| `a-segment-built-in-part-stays-on-one-disk` | A new segment stays on one disk if a second custodian's loss is noticed late | the tests under load | [Fixed](bugs/a-segment-built-in-part-stays-on-one-disk.md) |
+| `undo-asks-without-a-number` | Undo all empties an atlas without saying how many records will go, and calls a whole undo partial | page | [Fixed](bugs/undo-asks-without-a-number.md) |
+| `page-counts-a-field-that-no-record-has` | Every record "lacks" `Latitude`, and a summary by `species` has one blank group, with no word | page | [Fixed](bugs/page-counts-a-field-that-no-record-has.md) |
+| `page-reports-drop-their-caveats` | Checklist, Summary and Members don't say what they leave out, and Back leaves a record open | page | [Fixed](bugs/page-reports-drop-their-caveats.md) |
+| `page-warns-of-a-breach-too-late` | The preview of an import, and a choice in Conflicts, don't warn of a broken rule | page | [Fixed](bugs/page-warns-of-a-breach-too-late.md) |
+| `page-calls-a-stopped-sync-offline` | A sync that stops at its limit says "Offline", and one that waits can't be cancelled | page | [Fixed](bugs/page-calls-a-stopped-sync-offline.md) |
+| `a-short-word-splits-a-type` | `measurement:wet wt` leaves out `Wet Wt` | clients | [Fixed](bugs/a-short-word-splits-a-type.md) |
+| `a-sum-adds-cm-and-mm` | A sum mixes units if the measurement and its unit are fields of the record | clients | [Fixed](bugs/a-sum-adds-cm-and-mm.md) |
+| `flipped-bit-in-a-spool-is-served-and-saved` | A flipped bit in a temporary file goes into an export or an import | operator's tools | [Fixed](bugs/flipped-bit-in-a-spool-is-served-and-saved.md) |
+| `qgis-cuts-values` | QGIS drops fractions and times that its first ten records lack | clients | [Open in part](bugs/qgis-cuts-values.md) |
+| `a-feed-cannot-say-that-a-record-left` | A filtered feed has no mark for a record that has left the filter | clients | [Fixed](bugs/a-feed-cannot-say-that-a-record-left.md) |
+| `review-blames-an-edit-that-beat-a-delete` | `review` counts a record as added by the member whose patch saved it from a delete | clients | [Fixed](bugs/review-blames-an-edit-that-beat-a-delete.md) |
+| `a-sort-mixes-units` | A sort by `organismQuantity` compares different units | clients | [Fixed](bugs/a-sort-mixes-units.md) |
+| `qgis-filters-by-the-wrong-date` | QGIS puts a filter on any date to `eventDate` | clients | [Proved](bugs/qgis-cuts-values.md) |
+| `next-days-haul-1-replaces-yesterdays`, `log-of-one-site-loses-its-oldest` | A later day's row replaces the record whose made id it comes to | clients and connectors | [Fixed](bugs/a-later-row-takes-a-gone-rows-id.md) |
+| `a-redo-leaves-out-a-put` | An undo and its redo lose a put, or a side of a conflict | the laws of undoing | [Fixed](bugs/a-redo-leaves-out-a-put.md) |
+| `flawed-position-publishes-the-haul` | A protected record's haul is published exact if its position has a flaw | clients and connectors | [Fixed](bugs/a-flawed-position-publishes-the-haul.md) |
+| `a-place-stays-after-a-higher-taxon` | A generalized name keeps a place after a higher taxon, or as its first word | clients and connectors | [Fixed](bugs/a-place-stays-after-a-higher-taxon.md) |
 | `a-history-fills-its-asker` | A `history` of some hundreds of MB takes the peer that asks for it past 700 MiB | limits | [Fixed](bugs/history-of-a-large-record-exhausts-a-station.md#the-asker) |
 | `swap-between-roots-ends-exports` | After a swap between boats on different roots, a kept area can't be exported | links | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
 | `another-laptops-journal-hides-a-commit` | A synced drive that keeps one laptop's packs and the other's journal leaves a saved record out of the head | orders of work on a synced drive | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md#after-both-have-collected) |
