@@ -64,6 +64,10 @@ func (p *Peer) dryRun(ctx context.Context, o SyncOptions, next *keep.Prefetch) (
 		if down += data; err != nil {
 			return SyncResult{}, err
 		}
+		entries, err := p.weighDirectory(ctx)
+		if down += entries; err != nil {
+			return SyncResult{}, err
+		}
 		result.UpBytes, result.DownBytes = onTheLink(outlook.Bytes, down)
 	}
 	nowSent, nowReceived := p.Node.Carried()
@@ -71,10 +75,22 @@ func (p *Peer) dryRun(ctx context.Context, o SyncOptions, next *keep.Prefetch) (
 	return result, err
 }
 
+// weighDirectory returns about how many bytes the new shared tags and names take.
+func (p *Peer) weighDirectory(ctx context.Context) (bytes int64, err error) {
+	if p.IsStation() {
+		return 0, nil
+	}
+	err = p.Exchange.Insist(ctx, "weigh the directory", func(ctx context.Context, station member.ID) (err error) {
+		bytes, err = p.Directory.Weigh(ctx, station)
+		return err
+	})
+	return bytes, err
+}
+
 // stationInReach reports whether a sync with an address, or with none, would be a port call that is answered.
 func (p *Peer) stationInReach(ctx context.Context, addr string) (_ context.Context, station member.ID, ok bool, err error) {
 	if addr == "" {
-		if ctx = p.OfflineIfAtSea(ctx, ""); core.IsOffline(ctx) {
+		if ctx = p.offlineUnless(ctx, "", p.Directory.Probe); core.IsOffline(ctx) {
 			return ctx, station, false, nil
 		}
 	}

@@ -37,6 +37,13 @@ func asideLimit(ctx context.Context, d time.Duration) time.Duration {
 // OfflineIfAtSea returns a core.Offline context if this is a boat or reader, and no station answers.
 // A caller who names a root and a timeout wants exactly that root or a failure, as from a query.
 func (p *Peer) OfflineIfAtSea(ctx context.Context, root string) context.Context {
+	return p.offlineUnless(ctx, root, p.Directory.Reach)
+}
+
+// A reacher returns a station that answers within limit.
+type reacher func(ctx context.Context, limit time.Duration) (member.ID, error)
+
+func (p *Peer) offlineUnless(ctx context.Context, root string, reach reacher) context.Context {
 	timeout := op.Timeout(ctx)
 	switch {
 	case p.IsStation() || root != "" && timeout > 0 || core.IsOffline(ctx):
@@ -45,7 +52,7 @@ func (p *Peer) OfflineIfAtSea(ctx context.Context, root string) context.Context 
 		return core.Offline(ctx)
 	}
 	began := time.Now()
-	station, err := p.probe(ctx)
+	station, err := p.probe(ctx, reach)
 	if ctx = op.Charge(ctx, time.Since(began)); err != nil { // a sign of life is no progress
 		return core.Offline(ctx)
 	}
@@ -62,22 +69,22 @@ func (p *Peer) WithReach(ctx context.Context) context.Context {
 			return false
 		}
 		began := time.Now()
-		_, err := p.probeBriefly(ctx)
+		_, err := p.probeBriefly(ctx, p.Directory.Reach)
 		op.Charge(ctx, time.Since(began)) // a sign of life is no progress
 		return err == nil
 	})
 }
 
 // probe returns a station that answers.
-func (p *Peer) probe(ctx context.Context) (member.ID, error) {
+func (p *Peer) probe(ctx context.Context, reach reacher) (member.ID, error) {
 	if timeout := op.Timeout(ctx); timeout > 0 {
-		return p.Directory.Reach(ctx, timeout)
+		return reach(ctx, timeout)
 	}
-	return p.probeBriefly(ctx)
+	return p.probeBriefly(ctx, reach)
 }
 
 // probeBriefly soon gives up on silence, but not on a link that is only slow.
-func (p *Peer) probeBriefly(ctx context.Context) (member.ID, error) {
+func (p *Peer) probeBriefly(ctx context.Context, reach reacher) (member.ID, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began, lag := time.Now(), p.Node.Lag()
@@ -89,7 +96,7 @@ func (p *Peer) probeBriefly(ctx context.Context) (member.ID, error) {
 			cancel()
 		}
 	}()
-	return p.Directory.Reach(ctx, cmp.Or(op.Timeout(ctx), op.FirstContactTimeout))
+	return reach(ctx, cmp.Or(op.Timeout(ctx), op.FirstContactTimeout))
 }
 
 func (p *Peer) ExplainIfOffline(ctx context.Context, err error) error {

@@ -144,7 +144,8 @@ const piecemealKey = "refresh-piecemeal"
 // leavesAtOnce keeps such an order to a few kilobytes.
 const leavesAtOnce = 24
 
-// followByLeaf is follow, for an order whose inner nodes are aboard.
+// followByLeaf is follow, for an order whose inner nodes are aboard. Even one leaf's recipe may be over the limit, so the first
+// leaf is fetched whole, which goes on from its last byte. The orders then double, as all of one may come in one batch.
 func (db *Keeper) followByLeaf(ctx context.Context, order recipe.Order, kept []index.Selection) error {
 	sel, err := order.Select.Selector()
 	if err != nil {
@@ -162,13 +163,16 @@ func (db *Keeper) followByLeaf(ctx context.Context, order recipe.Order, kept []i
 			return err
 		}
 	}
-	order.Select.Spans = nil
-	for order.Segments = range slices.Chunk(leaves, leavesAtOnce) {
-		if err := db.follow(ctx, order, kept); err != nil {
-			return err
-		}
+	if len(leaves) == 0 {
+		return nil
 	}
-	return nil
+	err = db.reader.Ensure(ctx, fetch.Want{From: []prolly.Subtree{leaves[0].New}, Depth: fetch.Single})
+	order.Select.Spans, leaves = nil, leaves[1:]
+	for n := 1; len(leaves) > 0 && err == nil; n = min(2*n, leavesAtOnce) {
+		order.Segments, leaves = leaves[:min(n, len(leaves))], leaves[min(n, len(leaves)):]
+		err = db.follow(ctx, order, kept)
+	}
+	return err
 }
 
 // heldLeaves returns the leaves in the store that overlap a span.

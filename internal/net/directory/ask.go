@@ -26,6 +26,29 @@ const (
 // while, and fails only if none answers within limit. So it also tells whether this peer is at sea.
 func (d *Directory) Reach(ctx context.Context, limit time.Duration) (member.ID, error) {
 	began := time.Now()
+	c, err := d.compareWithAny(ctx, limit)
+	if err != nil {
+		return member.ID{}, err
+	}
+	left := stationTimeout
+	if timeout := op.Timeout(ctx); timeout > 0 {
+		left = min(left, timeout, max(timeout-time.Since(began), 0)+hedgeDelay)
+	}
+	ctx, cancel := context.WithTimeout(ctx, left)
+	defer cancel()
+	if _, err := d.reconcile(ctx, c); err == nil && c.theirs.Differ { // otherwise the next call tries again
+		d.crossCheck(ctx, c.with)
+	}
+	return c.with, nil
+}
+
+// Probe is Reach, but exchanges no entries.
+func (d *Directory) Probe(ctx context.Context, limit time.Duration) (member.ID, error) {
+	c, err := d.compareWithAny(ctx, limit)
+	return c.with, err
+}
+
+func (d *Directory) compareWithAny(ctx context.Context, limit time.Duration) (comparison, error) {
 	search, found := context.WithTimeout(ctx, limit+reachLags*d.x.Node.Lag())
 	defer found()
 	var wg sync.WaitGroup
@@ -57,26 +80,17 @@ func (d *Directory) Reach(ctx context.Context, limit time.Duration) (member.ID, 
 	switch {
 	case len(first) > 0:
 	case len(refusal) > 0:
-		return member.ID{}, <-refusal
+		return comparison{}, <-refusal
 	case exchange.IsRefusal(err) || errors.Is(err, op.ErrUnreachable) && len(tried) == 0:
-		return member.ID{}, err
+		return comparison{}, err
 	default:
-		return member.ID{}, op.Unreachable("no station answers")
+		return comparison{}, op.Unreachable("no station answers")
 	}
 	c := <-first
 	for _, silent := range tried[:slices.Index(tried, c.with)] {
 		d.x.Health.Failed(silent) // so that the reads that follow pass over it too
 	}
-	left := stationTimeout
-	if timeout := op.Timeout(ctx); timeout > 0 {
-		left = min(left, timeout, max(timeout-time.Since(began), 0)+hedgeDelay)
-	}
-	ctx, cancel := context.WithTimeout(ctx, left)
-	defer cancel()
-	if _, err := d.reconcile(ctx, c); err == nil && c.theirs.Differ { // otherwise the next call tries again
-		d.crossCheck(ctx, c.with)
-	}
-	return c.with, nil
+	return c, nil
 }
 
 func offer[T any](to chan<- T, v T) {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -228,17 +229,45 @@ func (d *Directory) compare(ctx context.Context, with member.ID, news ...Entry) 
 	return comparison{with: with, ours: ours, theirs: theirs}, err
 }
 
+// entriesInAPiece take about 8 kB if they are tags. An answer counts only when it is whole, so a link that is limited or thin
+// is asked for no more at a time.
+const entriesInAPiece = 8
+
+// lacked returns the fingerprints of the entries that only the station has, in order.
+func (c comparison) lacked() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(c.theirs.Known)), func(fingerprint uint64) bool {
+		_, held := c.ours[fingerprint]
+		return held
+	})
+}
+
+// Weigh returns about how many bytes a Pull would bring, going by a few of the entries. It saves none.
+func (d *Directory) Weigh(ctx context.Context, from member.ID) (bytes int64, err error) {
+	c, err := d.compare(ctx, from)
+	lacked := c.lacked()
+	if err != nil || len(lacked) == 0 {
+		return 0, err
+	}
+	sample := lacked[:min(len(lacked), entriesInAPiece)]
+	answer, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: from}, gossipMethod, gossip{Known: sample})
+	for _, e := range answer.News {
+		senders := 1
+		if strings.HasPrefix(e.Key, tagPrefix) { // see crossCheck
+			senders = len(d.x.Rosters.Roster().Witnesses())
+		}
+		bytes += int64(senders * len(history.Marshal(e)))
+	}
+	return bytes * int64(len(lacked)) / int64(len(sample)), err
+}
+
 // reconcile is the rest of an exchange. It is not whole if the station has replaced a wanted entry meanwhile.
 func (d *Directory) reconcile(ctx context.Context, c comparison) (whole bool, err error) {
 	if !c.theirs.Differ {
 		return true, nil
 	}
 	dropBuckets(c.ours, c.theirs.Alike)
-	var q gossip
+	q := gossip{Known: c.lacked()}
 	for _, fingerprint := range c.theirs.Known {
-		if _, held := c.ours[fingerprint]; !held {
-			q.Known = append(q.Known, fingerprint)
-		}
 		delete(c.ours, fingerprint)
 	}
 	room := gossipMethod.MaxBytes / 2 // what doesn't fit goes with a later exchange
@@ -247,7 +276,19 @@ func (d *Directory) reconcile(ctx context.Context, c comparison) (whole bool, er
 			q.News = append(q.News, e)
 		}
 	}
-	answer, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: c.with}, gossipMethod, q)
+	if d.x.Node.Limited() || d.x.Node.Lag() >= link.ThinLag {
+		for ; len(q.Known) > entriesInAPiece; q.Known = q.Known[entriesInAPiece:] {
+			if whole, err = d.trade(ctx, c.with, gossip{Known: q.Known[:entriesInAPiece]}); !whole || err != nil {
+				return whole, err
+			}
+		}
+	}
+	return d.trade(ctx, c.with, q)
+}
+
+// trade sends a station news, and takes the entries that are wanted.
+func (d *Directory) trade(ctx context.Context, with member.ID, q gossip) (whole bool, err error) {
+	answer, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: with}, gossipMethod, q)
 	if err == nil {
 		err = d.noteUnchecked(answer.News)
 	}

@@ -93,3 +93,58 @@ func TestLimitedSyncsFinishAnUploadThoughTheStationCollects(t *testing.T) {
 		}
 	})
 }
+
+func TestLimitedSyncsGetPastLeavesThatAreOverTheLimit(t *testing.T) {
+	t.Parallel()
+	for name, edits := range map[string][]string{
+		"one large record": {Photo(2000, 150_000)},
+		"long notes": func() (edits []string) {
+			for n := range 600 {
+				edits = append(edits, Photo(2000+n, 300))
+			}
+			return edits
+		}(),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := NewFleet(t, 1, 14)
+			f.Load(1000)
+			boat := f.Join("boat")
+			Must(boat.Keep(Patient, Filter{}))
+			settleAshore(f, edits...)
+			syncBetween(t, boat, SyncOptions{MaxBytes: 30_000}, 40, func(int) { boat.Reopen(Options{}) })
+			answersOffline(f, boat, Filter{}, f.Stations[0].MustSync().Root)
+		})
+	}
+}
+
+// boatBehindOnTags returns a boat that has yet to hear of some shared tags.
+func boatBehindOnTags(t *testing.T, tags int) *TestPeer {
+	f := NewFleet(t, 1, 8)
+	f.Load(10)
+	boat := f.Join("boat")
+	boat.MustSync()
+	for n := range tags {
+		Must(f.Stations[0].ShareTag(Patient, fmt.Sprint("release-", n), ""))
+	}
+	return boat
+}
+
+func TestLimitedSyncsBringManySharedTags(t *testing.T) {
+	t.Parallel()
+	boat := boatBehindOnTags(t, 80)
+	syncBetween(t, boat, SyncOptions{MaxBytes: 25_000}, 30, func(int) { boat.Reopen(Options{}) })
+	if got := len(boat.Core().Directory.Tags()); got != 80 {
+		t.Errorf("the boat has %d shared tags", got)
+	}
+}
+
+func TestDryRun_WeighsSharedTagsWithoutFetchingThem(t *testing.T) {
+	t.Parallel()
+	boat := boatBehindOnTags(t, 80)
+	dry := Must(boat.Sync(Patient, SyncOptions{DryRun: true}))
+	tags, took := len(boat.Core().Directory.Tags()), boat.MustSync().ReceivedBytes
+	if said := *dry.DownBytes; tags > 0 || dry.ReceivedBytes > took/3 || max(said-took, took-said) > took/5 {
+		t.Errorf("the dry run has fetched %d tags in %d bytes, and foretold %d of %d", tags, dry.ReceivedBytes, said, took)
+	}
+}
