@@ -12,6 +12,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/op"
 	"tidewater/internal/front/object"
 	"tidewater/internal/front/rawtable"
@@ -29,6 +30,9 @@ type parquetTable struct {
 	check   tableCheck
 }
 
+// parquetPages is the share of the process's budget for the files that are being read.
+var parquetPages memory.Share
+
 func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 	at := rawtable.Place{File: t.file, Unit: "row"}
 	defer func() { // the library panics on some damaged files
@@ -36,7 +40,9 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 			err = op.BadInput("%s is damaged after row %d: %v", t.file, at.N, p)
 		}
 	}()
-	batch, err := rawtable.CheckParquetSizes(t.ctx, t.content)
+	hold := parquetPages.Hold()
+	defer hold.Release()
+	batch, err := rawtable.CheckParquetSizes(t.ctx, t.content, hold)
 	if t.ctx.Err() != nil {
 		return context.Cause(t.ctx)
 	} else if err != nil {

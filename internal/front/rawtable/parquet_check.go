@@ -11,6 +11,8 @@ import (
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
+
+	"tidewater/internal/base/memory"
 )
 
 // The Parquet library allocates whatever size a file claims, and no recover
@@ -87,8 +89,8 @@ func ReadFooter(file *io.SectionReader) (footer format.FileMetaData, start int64
 }
 
 // CheckParquetSizes returns an error if the file claims any size that it can't have, or
-// that doesn't fit in memory. Otherwise it says how many rows may be read at once.
-func CheckParquetSizes(ctx context.Context, file *io.SectionReader) (batch int, err error) {
+// that doesn't fit in memory. Otherwise it says how many rows may be read at once. It grows hold to what reading them takes.
+func CheckParquetSizes(ctx context.Context, file *io.SectionReader, hold *memory.Hold) (batch int, err error) {
 	footer, end, err := ReadFooter(file)
 	if err != nil {
 		return 0, err
@@ -97,7 +99,7 @@ func CheckParquetSizes(ctx context.Context, file *io.SectionReader) (batch int, 
 	if err != nil || len(rest) > 0 {
 		return 0, errors.New("its schema is damaged, or nested too deeply")
 	}
-	var pages PageChecker
+	pages := PageChecker{hold: hold}
 	batch, unclaimed := maxBatch, end
 	for _, group := range footer.RowGroups {
 		if len(group.Columns) != len(leaves) {
@@ -123,9 +125,21 @@ func CheckParquetSizes(ctx context.Context, file *io.SectionReader) (batch int, 
 				return 0, errors.New("its rows have more values than a record can hold")
 			}
 		}
+		if err := pages.makeRoom(ctx, total.Open); err != nil {
+			return 0, err
+		}
 		batch = min(batch, int(1+batchBytes/(1+total.rowBytes+valueBytes*total.rowValues)))
 	}
 	return batch, nil
+}
+
+// makeRoom waits for the memory of some pages, which are there both as they were read and decoded.
+func (c *PageChecker) makeRoom(ctx context.Context, bytes int64) error {
+	if c.hold == nil || bytes <= c.largest {
+		return nil
+	}
+	c.largest = bytes
+	return c.hold.Resize(ctx, 2*bytes)
 }
 
 // LeavesOf appends the columns under the schema's first element, and returns the elements after them.
@@ -188,6 +202,9 @@ func (c *PageChecker) CheckColumn(ctx context.Context, file io.ReaderAt, limit i
 		}
 		if size > MaxPage {
 			return need, fmt.Errorf("a page claims %d MiB, and the most is %d", size>>20, MaxPage>>20)
+		}
+		if err := c.makeRoom(ctx, size); err != nil {
+			return need, err
 		}
 		body = slices.Grow(body[:0], int(h.CompressedPageSize))[:h.CompressedPageSize]
 		if _, err := io.ReadFull(io.NewSectionReader(file, at-int64(len(body)), int64(len(body))), body); err != nil {

@@ -16,6 +16,8 @@ import (
 	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/format"
 	"github.com/pierrec/lz4/v4"
+
+	"tidewater/internal/base/memory"
 )
 
 // The Parquet library unpacks a page to whatever size its contents lead to, and not to that in its header.
@@ -37,6 +39,8 @@ type PageChecker struct {
 	unpacked []byte
 	defined  []byte // levels
 	zstd     *zstd.Decoder
+	hold     *memory.Hold // may be nil
+	largest  int64        // that it has made room for
 }
 
 // A Leaf is what it takes to read the pages of a column.

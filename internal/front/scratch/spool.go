@@ -62,6 +62,7 @@ func (s *Spool) Reader() (*io.SectionReader, error) {
 		return io.NewSectionReader(bytes.NewReader(s.tail), 0, s.Size), s.Err
 	}
 	s.flush()
+	s.tail = nil // its reader may be slow
 	return s.File.Reader(), s.Err
 }
 

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+
+	"tidewater"
+	"tidewater/internal/base/memory"
+)
+
+func TestLargeBodiesWaitForMemory(t *testing.T) {
+	large := strings.Repeat(" ", maxBody-2) + "{}"
+	read := func(ctx context.Context, body string) error {
+		return readBody(httptest.NewRequestWithContext(ctx, "POST", "/api/commit", strings.NewReader(body)), new(struct{}))
+	}
+	first, end := context.WithCancel(t.Context())
+	defer end()
+	must(t, read(first, large))
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := read(impatient, large); !errors.Is(err, context.Canceled) {
+		t.Errorf("a second large body did not wait: %v", err)
+	}
+	must(t, read(impatient, "{}"))
+	end()
+	must(t, read(t.Context(), large))
+}
+
+// A busyDB begins each query, and ends none until its request does.
+type busyDB struct {
+	tidewater.DB
+	begun chan struct{}
+}
+
+func (db busyDB) Query(ctx context.Context, _ tidewater.Query, _ io.Writer) (tidewater.QueryResult, error) {
+	db.begun <- struct{}{}
+	<-ctx.Done()
+	return tidewater.QueryResult{}, ctx.Err()
+}
+
+func TestManySearchesWaitForMemory(t *testing.T) {
+	const many = memory.Ceiling / searchBytes
+	db := busyDB{begun: make(chan struct{}, many)}
+	handler := Handler(db, Options{})
+	search := func(ctx context.Context) {
+		handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", "http://127.0.0.1/api/query", nil))
+	}
+	ctx, end := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer end()
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	for n := range many {
+		if search(impatient); len(db.begun) == 0 && n < leastSearches {
+			t.Fatalf("only %d searches run at once", n)
+		} else if len(db.begun) == 0 {
+			return // it would have had to wait
+		}
+		<-db.begun
+		running.Go(func() { search(ctx) })
+		<-db.begun
+	}
+	t.Errorf("%d searches run at once", many)
+}
