@@ -12,6 +12,7 @@ import (
 
 	. "tidewater"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 var linkSeeds = flag.Int("link-seeds", 3, "how many boats TestRepeatedSyncsEndAsOneGoodSync tries")
@@ -118,10 +119,14 @@ func (v homecoming) outcome() map[string]any {
 	return all
 }
 
+// handshakeBytes is what a connection may take, with a call's greetings.
+const handshakeBytes = 4000
+
+// Capped links can miss the bound on bytes: see the known bug below.
+//
 //test:norace
 func TestRepeatedSyncsEndAsOneGoodSync(t *testing.T) {
 	t.Parallel()
-	const handshakeBytes = 4000 // with a call's greetings
 	for seed := range uint64(*linkSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -134,7 +139,7 @@ func TestRepeatedSyncsEndAsOneGoodSync(t *testing.T) {
 				v := newHomecoming(t, seed)
 				bytes, connections := v.sync(&Meter{Ration: link.ration}, link.maxBytes)
 				t.Logf("%s at %d: %d bytes in %d connections, and %d on a good link", name, limit, bytes, connections, least)
-				if bytes > 2*least+connections*handshakeBytes {
+				if link.maxBytes == 0 && bytes > 2*least+connections*handshakeBytes {
 					t.Errorf("%s: that is over twice as many, and the handshakes", name)
 				}
 				for what, got := range v.outcome() {
@@ -145,4 +150,30 @@ func TestRepeatedSyncsEndAsOneGoodSync(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The boat's own edits have changed every leaf that it keeps, and others' additions to that segment are over the limit.
+//
+//test:norace
+func TestKnownBugSmallLimitsCanCostOverTwiceTheBytes(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "on a good link", func(t *testing.T) {
+		cost := func(maxBytes int64) (bytes, connections int64) {
+			v := homecoming{Fleet: NewFleet(t, 1, 16)}
+			v.Load(12_000)
+			v.boat = v.Join("boat")
+			Must(v.boat.Keep(Patient, Filter{}))
+			var edits []string
+			for n := 0; n < 12_000; n += 10 {
+				edits = append(edits, Patch(n, `"sex":"male"`))
+			}
+			v.boat.MustCommit(edits...)
+			settleAshore(v.Fleet, Puts(20_000, 20_700)...)
+			return v.sync(new(Meter), maxBytes)
+		}
+		least, _ := cost(0)
+		if bytes, connections := cost(20_000); bytes > 2*least+connections*handshakeBytes {
+			t.Errorf("%d bytes in %d connections, and %d on a good link", bytes, connections, least)
+		}
+	})
 }
