@@ -42,7 +42,7 @@ The links are those of [the manual](../docs/scale.md). 100 stations had 40 milli
 bytes, with the same calls. The first trials, and the last run on 250, loaded their own. `140bbd08` stands for `30dd7ed6`, which can't open its folders and [costs the same](what-a-job-costs.md).
 Both fleets ran at once from the first steady load on. A loss of power killed the processes, and did not drop unsynced writes. All of it took 758 core-hours.
 
-In the overload, 109 of 469 calls found too few records to correct and added more instead, which may be cheaper. [Its report](reports/100-stations-overload.txt) and [that of the 250](../docs/scale/250-stations.txt) have every table.
+In the overload, 109 of 469 calls found too few records to correct and added more instead, which may be cheaper. [Its report](reports/100-stations-overload.txt) and [that of the 250](reports/250-stations-512-boats.txt) have every table.
 
 ## Where the time goes
 This is the last burst on 250. From the first call's start to the last one's end it took 70.6 s. **The limit is 22.6,** which the worst boat's bytes need on its link. The stations' own work, evenly spread, is 14 s, and 34 with the kernel, the test network and the host.

@@ -29,7 +29,7 @@ import (
 //	                          It may be "large" or "patient", or have a "partial" base, a job "found=D-abc@c", or stations
 //	                          "down=gh", or leave alone its "sequencer=a". It is a replay if some segments are "lost=D-abc,I-def",
 //	                          or the nodes of a root's "top=01". Some stations may be "across=abc", on the other side from its lead j
-//	twinned                   says that the other side has the same root; it may have only a part of "D-abc", or have built "D-abc@e"
+//	twinned                   says that the other side has the same root; it may have only a part of "D-abc", or have built "D-abc@e", or all "by=ab"
 //	base                      makes the base whole
 //	uncopied D-abc@h          says that h has built that old segment, and its custodians may not have it yet
 //	divided D-abc D-def       answers Divide; D-abc<run1 needs only those rows, D-def*9 weighs 9 times as much,
@@ -188,13 +188,16 @@ func (w *world) Do(c scenario.Command) bool {
 		}
 	case "twinned":
 		var elsewhere []epoch.Location
-		if anchor, builder, ok := strings.Cut(c.Word(1), "@"); ok {
+		var builders []member.ID
+		if names, ok := strings.CutPrefix(c.Word(1), "by="); ok {
+			builders = scenario.IDs(names)
+		} else if anchor, builder, ok := strings.Cut(c.Word(1), "@"); ok {
 			elsewhere = []epoch.Location{{Station: scenario.IDs(builder)[0], Anchors: [][]byte{[]byte(anchor)}}}
 		} else {
 			w.assembler.Complement(w.Now, bytes.Fields([]byte(anchor)))
 		}
 		if w.assembler.Whole() {
-			w.assembler.Twinned(elsewhere)
+			w.assembler.Twinned(elsewhere, builders)
 		}
 	case "distrust":
 		w.suspected = scenario.IDs(c[1])

@@ -16,15 +16,21 @@ import (
 type twin struct {
 	built     bool
 	elsewhere []epoch.Location // the segments that no custodian has built there
+	builders  []member.ID      // nil if any of its stations may be one
 	restarted []member.ID      // of its stations, those that have lost their jobs, and perhaps their disks
 	news      int              // counts the changes in who is in reach
 	heeded    int              // the news that loseParts has seen
 }
 
-// Twinned says that the other side has made the same root, and takes its LocationsAlone.
-func (a *Assembler) Twinned(elsewhere []epoch.Location) {
-	a.twin.built, a.twin.elsewhere = len(a.Sides.Second) > 0, elsewhere
+// Twinned says that the other side has made the same root, and takes its LocationsAlone, and its Contributors or nil.
+func (a *Assembler) Twinned(elsewhere []epoch.Location, builders []member.ID) {
+	a.twin.built, a.twin.elsewhere, a.twin.builders = len(a.Sides.Second) > 0, elsewhere, builders
 	a.twin.news++
+}
+
+// mayHaveBuilt is false of a station that had no part in the other side's work, as when it was cut off meanwhile.
+func (t *twin) mayHaveBuilt(id member.ID) bool {
+	return t.builders == nil || slices.Contains(t.builders, id)
 }
 
 // noteAttached takes the jobs that a station lists on a new stream.
@@ -35,14 +41,14 @@ func (a *Assembler) noteAttached(id member.ID, jobs []epoch.Job) {
 	}
 }
 
-// HasTwin reports whether the other side has built all of every segment, and none of its stations has restarted.
+// HasTwin reports whether the other side has built all of every segment, and none of its builders has restarted.
 func (a *Assembler) HasTwin() bool {
 	for _, sh := range a.shares() {
 		if sh.only {
 			return false
 		}
 	}
-	return a.twin.built && a.twin.restarted == nil
+	return a.twin.built && !slices.ContainsFunc(a.twin.restarted, a.twin.mayHaveBuilt)
 }
 
 // twinned reports whether the other side has all of a share's segments in reach.
@@ -56,7 +62,7 @@ func (sh *share) twinned() bool {
 	return sh.hasTwins
 }
 
-// findsTwins doesn't know which of its custodians on the other side has built a segment, so it needs them all.
+// findsTwins doesn't know which of its custodians on the other side has built a segment, so it needs all that may have.
 func (a *Assembler) findsTwins(sh *share) bool {
 	unlisted := make(map[string]bool, len(sh.tasks))
 	for _, t := range sh.tasks {
@@ -81,7 +87,8 @@ func (a *Assembler) findsTwins(sh *share) bool {
 // isLostTwin reports whether a station is of the other side, and what it has built may be out of reach.
 func (a *Assembler) isLostTwin(id member.ID) bool {
 	return a.Sides.Apart(id, a.Here) &&
-		(!a.fleet.Up(id) || a.fleet.PassedOver(id) || a.fleet.Benched(id).OutOfReach() || slices.Contains(a.twin.restarted, id))
+		(!a.fleet.Up(id) || a.fleet.PassedOver(id) || a.fleet.Benched(id).OutOfReach() || slices.Contains(a.twin.restarted, id)) &&
+		a.twin.mayHaveBuilt(id)
 }
 
 // loseParts gives up the shares that have only a part of a segment whose builder on the other side is lost. They are then built whole.

@@ -125,6 +125,8 @@ type Outcome struct {
 	// where those are of which the sequencer's side may have, or that are on no custodian.
 	Partly    [][]byte   `cbor:",omitempty"`
 	Locations []Location `cbor:",omitempty"`
+	// Builders come with the Half of a large epoch. No other station of that side has built any of its segments.
+	Builders []member.ID `cbor:",omitempty"`
 	// Account comes when it is asked for, and with a failure of the sums.
 	Account *Account `cbor:",omitempty"`
 }

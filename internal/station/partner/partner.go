@@ -231,7 +231,11 @@ func (p *Partner) Step(now epoch.Time, number epoch.Flight, event epoch.Event) {
 		f.stalled = e.Waits
 	case epoch.Signed:
 		f.ended = true
-		p.tell(f, epoch.Outcome{Half: &e.Half, Partly: f.assembler.Partly(), Locations: f.assembler.LocationsAlone()})
+		o := epoch.Outcome{Half: &e.Half, Partly: f.assembler.Partly(), Locations: f.assembler.LocationsAlone()}
+		if f.assembler.Large { // a small share costs less to make again than the list does in every epoch
+			o.Builders = f.assembler.Contributors()
+		}
+		p.tell(f, o)
 	}
 	p.advance()
 }

@@ -57,6 +57,7 @@ type answer struct {
 	account             *epoch.Account
 	partly              [][]byte // until the assembler has it
 	locations           []epoch.Location
+	builders            []member.ID
 	asked               bool // for the seal or the account
 }
 
@@ -113,7 +114,7 @@ func (s *Sequencer) takeOutcome(from member.ID, o epoch.Outcome) {
 	case o.Account != nil || o.Failure != nil:
 		f.account, f.refusal = o.Account, o.Failure
 	case o.Half != nil && f.half == nil:
-		f.half, f.partly, f.locations, f.heardAt = o.Half, o.Partly, o.Locations, s.now
+		f.half, f.partly, f.locations, f.builders, f.heardAt = o.Half, o.Partly, o.Locations, o.Builders, s.now
 	case o.Moved:
 		s.notePartnerMoved(f)
 	}
@@ -216,7 +217,7 @@ func (s *Sequencer) Sealed(now epoch.Time, e epoch.Sealed) {
 		return
 	}
 	f.sealed, f.assignment.Offers = true, nil
-	f.assembler.Twinned(f.locations)
+	f.assembler.Twinned(f.locations, f.builders)
 	for _, later := range s.inLanes() {
 		if later.after == f {
 			later.after = nil
