@@ -1016,3 +1016,4 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `summaries-of-long-values-exhaust-memory` | Summaries at once by long values take a peer to 1,550 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
 | `a-restart-beside-small-calls-starves-all-copies` | After a restart, `all_copies` stays false for as long as small calls come densely | core | [Fixed](bugs/a-restart-beside-small-calls-starves-all-copies.md) |
 | `a-returning-site-voids-the-other-sides-copy` | After a cut site returns, a burst's root waits 41 s for a share that the other side has | 250 stations | [Fixed](bugs/a-returning-site-voids-the-other-sides-copy.md) |
+| `a-cancelled-stand-in-blocks-the-seal` | After both leads are killed, a small call now and then stands for up to a minute | core | [Fixed](bugs/a-cancelled-stand-in-blocks-the-seal.md) |

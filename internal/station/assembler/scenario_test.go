@@ -49,6 +49,7 @@ import (
 //	bench a                   has it on the bench when work is given out
 //	urgency                   has later orders show whether they are urgent
 //	still                     shows whether it only waits for old segments
+//	whole                     shows whether one side or the other has all of each segment
 //	locations                 shows where readers would be told to look
 func TestScenarios(t *testing.T) {
 	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return &world{Script: s, Roster: "abcdefghij"} })
@@ -154,6 +155,8 @@ func (w *world) Do(c scenario.Command) bool {
 		w.remade, w.repairing = w.Now, c.Has("published")
 	case "urgency":
 		w.urgency = true
+	case "whole":
+		w.Say("whole %t", w.assembler.Whole())
 	case "still":
 		w.Say("still: %v", w.assembler.Lacks() != "")
 	case "locations":

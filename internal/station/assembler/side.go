@@ -168,6 +168,7 @@ func (a *Assembler) Complement(now epoch.Time, anchors [][]byte) {
 			if !lacked[string(st.tasks.Anchor(sh.tasks[i]))] {
 				continue
 			} else if sh.only = true; sh.partly.Has(i) {
+				sh.void = true
 				sh.lose("neither side has all of a segment")
 			}
 		}
@@ -178,11 +179,19 @@ func (a *Assembler) Complement(now epoch.Time, anchors [][]byte) {
 // Whole reports whether every segment is on the disk of one side or the other, as far as is known.
 func (a *Assembler) Whole() bool {
 	for _, sh := range a.shares() {
-		if sh.only && sh.partly != nil && !sh.safe() {
+		if sh.void && !sh.first().safe() {
 			return false
 		}
 	}
 	return true
+}
+
+// first returns the share that sh stands in for, or sh.
+func (sh *share) first() *share {
+	for sh.parent != nil {
+		sh = sh.parent
+	}
+	return sh
 }
 
 // Account says who has made what so far.
