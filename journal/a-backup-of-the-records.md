@@ -20,6 +20,7 @@ NDJSON may be sorted or cut. A restore tries the whole file as a dry run, and th
 - The query holds 16 bytes for each change of origin between neighbouring records.
 - A record that two imports have written gets both credits, joined, and the first two of their names.
 - CSV, GeoJSON and GeoParquet get the same file if they have several origins, and are restored by way of NDJSON. A row that was added
-  to one gets all the credits. `TestAnExportGivesEachRecordItsOwnCredit`
+  to one gets all the credits. With 300,000 records of three data sets in random order, a CSV took 1.3 s of CPU, and had taken 0.8.
+  Its import reads it three times. `TestAnExportGivesEachRecordItsOwnCredit`
 - An archive still gives each record all the credits: NDJSON would lose its tables of events, and to read it once for each origin
   grows with their number. So does a download over HTTP, which is one file.

@@ -213,14 +213,14 @@ const (
 
 	// These say more of some values, and are no types.
 	hasFormula // a string that terms.Guarded changes
-	hasDigits  // a number of which a double would lose some
+	hasDigits  // a number of which a double may lose some
 )
 
 func shapeOf(value string) shape {
 	s := typeOf(value)
 	if mayBeFormula(value) && terms.Guarded(object.Plain(value)) != object.Plain(value) {
 		s |= hasFormula
-	} else if s&(hasInteger|hasDecimal) != 0 && losesDigits(value) {
+	} else if s&(hasInteger|hasDecimal) != 0 && mayLoseDigits(value) {
 		s |= hasDigits
 	}
 	return s

@@ -33,7 +33,9 @@ func (a *Answer) writeGeoParquet(w io.Writer, withRoot bool) error {
 		return op.BadInput("the records have %d different fields, and GeoParquet may have %d; choose some with --fields, or another format",
 			len(columns), rawtable.MaxColumns)
 	}
-	if slices.ContainsFunc(columns, func(name string) bool { return shapes[name]&hasDigits != 0 && columnType(shapes[name]) == hasDecimal }) {
+	if lossy, err := a.doublesLoseDigits(shapes); err != nil {
+		return err
+	} else if lossy {
 		columns = append(columns, terms.DigitsColumn)
 	}
 	if withRoot {
@@ -78,7 +80,7 @@ type rowGroupWriter interface {
 // writeParquetRows hands over some rows at a time, as the writer's cost is mostly for each call and column.
 func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) error {
 	rows, n, held := make([]parquet.Row, 32), 0, 0
-	root := object.Quoted(a.Root)
+	root, hasColumn := object.Quoted(a.Root), slices.Contains(g.columns, terms.DigitsColumn)
 	write := func() error {
 		_, err := out.WriteRows(rows[:n])
 		n = 0
@@ -90,7 +92,7 @@ func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) er
 		for i, value := range g.values(o) {
 			if g.columns[i] == terms.RootColumn {
 				value = root
-			} else if types[i] == hasDecimal && losesDigits(value) {
+			} else if hasColumn && types[i] == hasDecimal && losesDigits(value) {
 				digits = append(digits, object.Quoted(g.columns[i])+":"+value)
 			} else if g.columns[i] == terms.DigitsColumn && digits != nil { // it follows all fields
 				value = object.Quoted("{" + strings.Join(digits, ",") + "}")
@@ -110,10 +112,36 @@ func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) er
 	return cmp.Or(err, write())
 }
 
+// doublesLoseDigits reads the answer through again if its columns show that one of doubles may.
+func (a *Answer) doublesLoseDigits(shapes schema) (lossy bool, err error) {
+	doubtful := map[string]bool{}
+	for name, s := range shapes {
+		if s&hasDigits != 0 && columnType(s) == hasDecimal {
+			doubtful[name] = true
+		}
+	}
+	if len(doubtful) == 0 {
+		return false, nil
+	}
+	err = mapBlocks(a, func(lines string, _ bool) bool {
+		for _, o := range recordsOf(lines) {
+			if slices.ContainsFunc(o, func(f object.Field) bool { return doubtful[f.Name] && losesDigits(f.Value) }) {
+				return true
+			}
+		}
+		return false
+	}, func(found bool) error { lossy = lossy || found; return nil })
+	return lossy, err
+}
+
+func mayLoseDigits(number string) bool {
+	const surelyKept = 15
+	return len(number) > surelyKept || strings.IndexByte(number, 'e') >= 0 || strings.IndexByte(number, 'E') >= 0
+}
+
 // losesDigits reports whether a number would come back from a double as another.
 func losesDigits(number string) bool {
-	const surelyKept = 15
-	if len(number) <= surelyKept && !strings.ContainsAny(number, "eE") {
+	if !mayLoseDigits(number) {
 		return false
 	}
 	f, _ := strconv.ParseFloat(number, 64)

@@ -13,27 +13,25 @@ import (
 
 // AppendValue appends a value as JSON, in the one spelling that all equal values get. 10.0 becomes 10.
 func AppendValue(dst []byte, value record.Text) []byte {
-	return appendDecoded(dst, value, appendNumber)
+	return respelling{number: true}.append(dst, value)
 }
 
-// AppendKey is AppendValue for the key of a group, which has all that a condition takes for equal: so a text is normal.
+// AppendKey is AppendValue for the key of a group, which has all that a condition takes for equal: so texts are normal.
 func AppendKey(dst []byte, value record.Text) []byte {
-	if value.Quoted {
-		return record.AppendString(dst, spelling.NormalBytes(value.Unescaped(nil)))
-	}
-	value.Bytes = spelling.NormalBytes(value.Bytes)
-	return AppendValue(dst, value)
+	return respelling{number: true, text: true}.append(dst, value)
 }
 
 // SameValue reports whether two values decode alike. It tells 10 from 10.0, as a measurement's digits say how precise it is.
 func SameValue(a, b record.Text) bool {
-	asWritten := func(dst, text []byte) []byte { return append(dst, text...) }
-	return a.Equal(b) || bytes.Equal(appendDecoded(nil, a, asWritten), appendDecoded(nil, b, asWritten))
+	return a.Equal(b) || bytes.Equal(respelling{}.append(nil, a), respelling{}.append(nil, b))
 }
 
+// A respelling says which kinds of value get their one form.
+type respelling struct{ number, text bool }
+
 // appendNumber appends any other text as it is.
-func appendNumber(dst, text []byte) []byte {
-	if d, ok := parseDecimal(text); ok && max(d.exponent, -d.exponent) <= maxFilterExponent {
+func (r respelling) appendNumber(dst, text []byte) []byte {
+	if d, ok := parseDecimal(text); r.number && ok && max(d.exponent, -d.exponent) <= maxFilterExponent {
 		return d.append(dst)
 	}
 	return append(dst, text...)
@@ -41,11 +39,13 @@ func appendNumber(dst, text []byte) []byte {
 
 func isNested(text []byte) bool { return len(text) > 0 && (text[0] == '[' || text[0] == '{') }
 
-func appendDecoded(dst []byte, value record.Text, number func(dst, text []byte) []byte) []byte {
-	if value.Quoted {
+func (r respelling) append(dst []byte, value record.Text) []byte {
+	if value.Quoted && r.text {
+		return record.AppendString(dst, spelling.NormalBytes(value.Unescaped(nil)))
+	} else if value.Quoted {
 		return record.AppendString(dst, value.Unescaped(nil))
 	} else if !isNested(value.Bytes) || !json.Valid(value.Bytes) {
-		return number(dst, value.Bytes)
+		return r.appendNumber(dst, value.Bytes)
 	}
 	var nested any
 	out, decoder := bytes.NewBuffer(dst), json.NewDecoder(bytes.NewReader(value.Bytes))
@@ -53,21 +53,25 @@ func appendDecoded(dst []byte, value record.Text, number func(dst, text []byte) 
 	_ = decoder.Decode(&nested) // it is valid
 	encoder := json.NewEncoder(out)
 	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(respellNumbers(nested, number))
+	_ = encoder.Encode(r.nested(nested))
 	return bytes.TrimSuffix(out.Bytes(), []byte("\n"))
 }
 
-func respellNumbers(value any, number func(dst, text []byte) []byte) any {
+func (r respelling) nested(value any) any {
 	switch v := value.(type) {
 	case json.Number:
-		return json.Number(number(nil, []byte(v)))
+		return json.Number(r.appendNumber(nil, []byte(v)))
+	case string:
+		if r.text {
+			return spelling.Normal(v)
+		}
 	case []any:
 		for i := range v {
-			v[i] = respellNumbers(v[i], number)
+			v[i] = r.nested(v[i])
 		}
 	case map[string]any:
 		for name := range v {
-			v[name] = respellNumbers(v[name], number)
+			v[name] = r.nested(v[name])
 		}
 	}
 	return value

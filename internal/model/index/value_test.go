@@ -55,3 +55,11 @@ func TestCheckSlips(t *testing.T) {
 		}
 	}
 }
+
+func TestAppendKey_makesTheTextsOfAListNormal(t *testing.T) {
+	for list, want := range map[string]string{`["a\u00a0b",1.0]`: `["a b",1]`, "[\"\\n\u0301\"]": "[\"\\n\u0301\"]"} {
+		if got := AppendKey(nil, record.Text{Bytes: []byte(list)}); string(got) != want {
+			t.Errorf("%s becomes %s", list, got)
+		}
+	}
+}

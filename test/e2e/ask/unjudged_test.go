@@ -231,6 +231,7 @@ func TestTaxon_withAnUnlistedParticle(t *testing.T) {
 		putOf("sole", `"scientificName":"Solea solea","scientificNameAuthorship":"bint Ali, 2003"`))
 	for _, name := range []string{
 		"Lanice conchilega uit de Bos, 1950", "Lanice conchilega bin Ali, 2003", "Lanice conchilega ould Ahmed",
+		"Lanice conchilega wuld Ahmed",
 		"Lanice conchilega (bin Ali, 2003)", "lanice conchilega bin ali, 2003", "LANICE CONCHILEGA BIN ALI, 2003", "Lanice bin Ali, 2003",
 		"Lanice conchilega op het Veld & Smit, 1901", "Lanice conchilega bin A. Ali, 2003", "Lanice conchilega 't Hart, 1999",
 		"Lanice conchilega in 't Veld, 1901", "Lanice conchilega abd al-Rahman, 1980", "Lanice conchilega bin Gray, 1950",
