@@ -470,7 +470,7 @@ Each group has its worst first.
 | `late-tag-makes-a-collected-root-known` | In port, a query of a late tag waits before it says collected, and another boat's tag of that root exits 1 but is saved (regression) | fixes | [Fixed](bugs/late-tag-makes-a-collected-root-known.md) | `TestALateTagDoesNotMakeACollectedRootKnown` |
 | `short-silence-dooms-a-read-at-sea` | At sea, a read of a neighbour's commit exits 3 if the boat with its base's commits is silent for 5 s (regression) | fixes | [Fixed](bugs/short-silence-dooms-a-read-at-sea.md) | `TestNeighboursCommit_IsReadAfterAShortSilence`, `TestNeighboursCommit_IsReadAfterAVainSearch` |
 | `each-read-of-a-neighbours-root-waits` | Once a neighbour has gone, each read of its commit's root takes 2 s, though all is aboard (regression) | fixes | [Fixed](bugs/each-read-of-a-neighbours-root-waits.md) | `TestNeighboursCommit_IsReadAgainWithoutAsking` |
-| `paused-neighbour-hides-the-others` | At sea, one paused neighbour makes reads of a healthy neighbour's commits exit 3 | fixes | [Open](bugs/paused-neighbour-hides-the-others.md) | `TestKnownBugASilentNeighbourHidesTheOthers` |
+| `paused-neighbour-hides-the-others` | At sea, one paused neighbour makes reads of a healthy neighbour's commits exit 3 | fixes | [Fixed](bugs/paused-neighbour-hides-the-others.md) | `TestNeighboursCommit_IsReadPastASilentNeighbour` |
 | `neighbours-patch-is-still-unreadable` | At sea, the root of a neighbour's patch exits 3 if that boat left port later and keeps only a species or a box | fixes | [Open](bugs/neighbours-patch-is-still-unreadable.md) | `TestKnownBugANeighboursPatchOnANewerRootCannotBeReadAtSea` |
 | `sheet-move-keeps-old-cruise` | A sheet moves a record to another haul, and leaves it in its old cruise | clients | [Fixed](bugs/sheet-move-keeps-old-cruise.md) | `TestUpdateOfEvents/moved_among_imported_records` |
 | `fread-doubles-quotes` | An export that has been through R's data.table turns every list into broken text | clients | [Fixed](bugs/fread-doubles-quotes.md) | `TestUpdateColumn/doubled_quotes` |
@@ -976,7 +976,7 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `a-sheet-that-shows-a-measurement-is-refused` | An export with `--fields measurement:TYPE` can't be imported again | trial of the later fixes | [Fixed](bugs/a-sheet-that-shows-a-measurement-is-refused.md) |
 | `the-same-archive-undoes-edits-after-an-upgrade` | After an upgrade, the same archive or Parquet file covers a correction and undoes a delete | trial of the later fixes | [Fixed](bugs/the-same-archive-undoes-edits-after-an-upgrade.md) |
 | `a-log-of-the-last-hauls-or-hours-loses-its-oldest` | A log of the last hauls or hours replaces its oldest record | trial of the later fixes | [Fixed](bugs/a-log-of-the-last-hauls-or-hours-loses-its-oldest.md) |
-| `a-place-stays-after-a-hybrids-sign` | A generalized name keeps a place after an `x`, and loses an unlisted epithet | trial of the later fixes | [Open in part](bugs/a-place-stays-after-a-hybrids-sign.md) |
+| `a-place-stays-after-a-hybrids-sign` | A generalized name keeps a place after an `x`, and loses an unlisted epithet | trial of the later fixes | [Fixed, but for a proved limit](bugs/a-place-stays-after-a-hybrids-sign.md) |
 | `copies-overtake-rows` | Under overload, copies overtake the rows that a side waits for, and epochs are let go uncopied | 100 stations | [Fixed](bugs/copies-overtake-rows.md) |
 | `open-walks-fill-a-station` | A station in a site that is cut off reaches 1,131 MiB | 100 stations | [Fixed](bugs/open-walks-fill-a-station.md) |
 | `a-sorter-pulls-from-itself` | A station pulls the rows that it has sorted through a stream | 100 stations | [Fixed](bugs/a-sorter-pulls-from-itself.md) |
@@ -988,6 +988,13 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `all-copies-counts-what-is-in-a-buffer` | `all_copies` is true while some roots' top nodes are not yet on a station's disk | the shore under faults | [Fixed](bugs/all-copies-counts-what-is-in-a-buffer.md) |
 | `review-blames-a-delete-that-is-over` | `review` counts a missing field, and its breach, for a member who deleted a record that is back | the shore under faults | [Fixed](bugs/review-blames-a-delete-that-is-over.md) |
 | `a-segment-built-in-part-is-not-made-again` | A segment that one side built in part is replayed when its twin is lost, though the sequencer has its epoch | the tests under load | [Fixed](bugs/a-segment-built-in-part-is-not-made-again.md) |
+| `a-sender-of-batches-waits-for-itself` | A station stops in mid-answer, and the boat waits 18 s and fetches 2.5 times the bytes | CI | [Fixed](bugs/a-sender-of-batches-waits-for-itself.md) |
+| `a-segment-built-in-part-stays-on-one-disk` | A new segment stays on one disk if a second custodian's loss is noticed late | the tests under load | [Fixed](bugs/a-segment-built-in-part-stays-on-one-disk.md) |
+| `undo-asks-without-a-number` | Undo all empties an atlas without saying how many records will go, and calls a whole undo partial | page | [Fixed](bugs/undo-asks-without-a-number.md) |
+| `page-counts-a-field-that-no-record-has` | Every record "lacks" `Latitude`, and a summary by `species` has one blank group, with no word | page | [Fixed](bugs/page-counts-a-field-that-no-record-has.md) |
+| `page-reports-drop-their-caveats` | Checklist, Summary and Members don't say what they leave out, and Back leaves a record open | page | [Fixed](bugs/page-reports-drop-their-caveats.md) |
+| `page-warns-of-a-breach-too-late` | The preview of an import, and a choice in Conflicts, don't warn of a broken rule | page | [Fixed](bugs/page-warns-of-a-breach-too-late.md) |
+| `page-calls-a-stopped-sync-offline` | A sync that stops at its limit says "Offline", and one that waits can't be cancelled | page | [Fixed](bugs/page-calls-a-stopped-sync-offline.md) |
 | `a-short-word-splits-a-type` | `measurement:wet wt` leaves out `Wet Wt` | clients | [Fixed](bugs/a-short-word-splits-a-type.md) |
 | `a-sum-adds-cm-and-mm` | A sum mixes units if the measurement and its unit are fields of the record | clients | [Fixed](bugs/a-sum-adds-cm-and-mm.md) |
 | `flipped-bit-in-a-spool-is-served-and-saved` | A flipped bit in a temporary file goes into an export or an import | operator's tools | [Fixed](bugs/flipped-bit-in-a-spool-is-served-and-saved.md) |
@@ -996,3 +1003,14 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `review-blames-an-edit-that-beat-a-delete` | `review` counts a record as added by the member whose patch saved it from a delete | clients | [Fixed](bugs/review-blames-an-edit-that-beat-a-delete.md) |
 | `a-sort-mixes-units` | A sort by `organismQuantity` compares different units | clients | [Fixed](bugs/a-sort-mixes-units.md) |
 | `qgis-filters-by-the-wrong-date` | QGIS puts a filter on any date to `eventDate` | clients | [Proved](bugs/qgis-cuts-values.md) |
+| `next-days-haul-1-replaces-yesterdays`, `log-of-one-site-loses-its-oldest` | A later day's row replaces the record whose made id it comes to | clients and connectors | [Fixed](bugs/a-later-row-takes-a-gone-rows-id.md) |
+| `a-redo-leaves-out-a-put` | An undo and its redo lose a put, or a side of a conflict | the laws of undoing | [Fixed](bugs/a-redo-leaves-out-a-put.md) |
+| `flawed-position-publishes-the-haul` | A protected record's haul is published exact if its position has a flaw | clients and connectors | [Fixed](bugs/a-flawed-position-publishes-the-haul.md) |
+| `a-place-stays-after-a-higher-taxon` | A generalized name keeps a place after a higher taxon, or as its first word | clients and connectors | [Fixed](bugs/a-place-stays-after-a-higher-taxon.md) |
+| `a-history-fills-its-asker` | A `history` of some hundreds of MB takes the peer that asks for it past 700 MiB | limits | [Fixed](bugs/history-of-a-large-record-exhausts-a-station.md#the-asker) |
+| `swap-between-roots-ends-exports` | After a swap between boats on different roots, a kept area can't be exported | links | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
+| `another-laptops-journal-hides-a-commit` | A synced drive that keeps one laptop's packs and the other's journal leaves a saved record out of the head | orders of work on a synced drive | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md#after-both-have-collected) |
+| `dry-run-misses-own-edits` | `sync --dry-run` can be 100 kB short if the boat has edited a kept data set | the dry run's measurements | [Fixed](bugs/dry-run-misses-own-edits.md) |
+| `json-bodies-at-once-exhaust-memory` | Twelve large JSON commits at once take a peer to 1,150 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `parquet-exports-exhaust-memory` | GeoParquet exports at once, or one of very many fields, take a peer past 1 GiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `summaries-of-long-values-exhaust-memory` | Summaries at once by long values take a peer to 1,550 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |

@@ -126,12 +126,13 @@ type Custodian struct {
 	rebuilding op.Lock
 	logs       logQueue
 
+	standBy standBy
 	counted counted
 	metrics metrics
 }
 
 // New returns a custodian that answers nobody and does nothing unasked. It can collect and repair.
-// A running station also calls Serve, and runs ShareLoop, RecordsLoop and its checks' Loop.
+// A running station also calls Serve, and runs ShareLoop, RecordsLoop, StandByLoop and its checks' Loop.
 func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
 	b := &base{Marks: marks.New(x.Store), host: host, x: x, db: db, store: x.Store, reader: db.Merger().Reader, log: x.Log, self: x.Self.ID(),
 		names: history.NameIndex{Store: x.Store}}
@@ -153,7 +154,7 @@ type partsHost struct {
 	cu *Custodian
 }
 
-func (h partsHost) Whole() bool          { return h.cu.Whole() }
+func (h partsHost) CatchUp() func() bool { return h.cu.catchUp() }
 func (h partsHost) WantAudit()           { h.cu.doubt(share.Doubt{Marks: true, Runs: true}) }
 func (h partsHost) Copied() history.Root { return ask(h.cu.driver, (*share.Machine).Copied) }
 
