@@ -1014,3 +1014,4 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `json-bodies-at-once-exhaust-memory` | Twelve large JSON commits at once take a peer to 1,150 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
 | `parquet-exports-exhaust-memory` | GeoParquet exports at once, or one of very many fields, take a peer past 1 GiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
 | `summaries-of-long-values-exhaust-memory` | Summaries at once by long values take a peer to 1,550 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `parquet-export-with-long-values-is-refused` | A GeoParquet export with long texts in many fields has a footer that an import refuses | operator's tools | [Fixed](bugs/parquet-export-with-long-values-is-refused.md) |

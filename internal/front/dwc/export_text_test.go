@@ -3,6 +3,7 @@ package dwc
 import (
 	"archive/zip"
 	"encoding/csv"
+	"io"
 	"io/fs"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"tidewater"
 	"tidewater/internal/front/export"
 	"tidewater/internal/front/object"
+	"tidewater/internal/front/rawtable"
 	"tidewater/internal/front/terms"
 	"tidewater/test/corpus"
 )
@@ -64,6 +66,18 @@ func TestGeoParquet_KeepsEveryDigit(t *testing.T) {
 	if strings.Contains(plain, terms.DigitsColumn) {
 		t.Error("numbers that doubles hold get a column for their digits")
 	}
+}
+
+func TestGeoParquet_HasNoLongValueInItsFooter(t *testing.T) {
+	long := strings.Repeat("acgt", 10_000)
+	d := newDesk(t, `{"occurrenceID":"a","x":"`+long+`"}`, `{"occurrenceID":"b","x":"short","y":"`+long+`"}`)
+	content, _ := d.export(export.GeoParquet)
+	footer, start, err := rawtable.ReadFooter(io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))))
+	must(t, err)
+	if ids := footer.RowGroups[0].Columns[0].MetaData.Statistics; len(content)-int(start) > len(long) || string(ids.MaxValue) != "b" {
+		t.Errorf("the footer has %d bytes, and the ids go up to %q", len(content)-int(start), ids.MaxValue)
+	}
+	d.wantBack("a.parquet", content)
 }
 
 func TestImport_KeepsTheApostrophesOfATableThatIsNoExport(t *testing.T) {

@@ -77,7 +77,8 @@ func (a *Answer) writeGeoParquet(w io.Writer, l Layout) error {
 	geo := `{"version":"1.1.0","primary_column":` + object.Quoted(geometry) +
 		`,"columns":{` + object.Quoted(geometry) + `:{"encoding":"WKB","geometry_types":["Point"]}}}`
 	page := min(pagesBytes/len(nodes), parquet.DefaultPageBufferSize)
-	out := parquet.NewWriter(w, parquet.PageBufferSize(page), parquet.ColumnPageBuffers(parquet.NewChunkBufferPool(min(page, 32<<10))),
+	file := &footerTrimmer{w}
+	out := parquet.NewWriter(file, parquet.PageBufferSize(page), parquet.ColumnPageBuffers(parquet.NewChunkBufferPool(min(page, 32<<10))),
 		parquet.NewSchema("occurrence", orderedGroup{nodes, append(slices.Clone(columns), geometry)}),
 		parquet.DataPageStatistics(false), // which repeat long values whole; the column index has them
 		parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1),
@@ -86,7 +87,7 @@ func (a *Answer) writeGeoParquet(w io.Writer, l Layout) error {
 	if err := a.writeParquetRows(out, newGrid(columns), types); err != nil {
 		return err // without a footer, what was written is no Parquet file
 	}
-	return out.Close()
+	return file.close(out)
 }
 
 type rowGroupWriter interface {
