@@ -19,8 +19,17 @@ NDJSON may be sorted or cut. A restore tries the whole file as a dry run, and th
 - It is several commits. If it is killed between them, the same command does the rest.
 - The query holds 16 bytes for each change of origin between neighbouring records.
 - A record that two imports have written gets both credits, joined, and the first two of their names.
-- CSV, GeoJSON and GeoParquet get the same file if they have several origins, and are restored by way of NDJSON. A row that was added
-  to one gets all the credits. With 300,000 records of three data sets in random order, a CSV took 1.3 s of CPU, and had taken 0.8.
-  Its import reads it three times. `TestAnExportGivesEachRecordItsOwnCredit`
-- An archive still gives each record all the credits: NDJSON would lose its tables of events, and to read it once for each origin
-  grows with their number. So does a download over HTTP, which is one file.
+- CSV, GeoJSON, Parquet and archives still give each record all the credits. The manual calls none of them a backup.
+
+## The same for other formats
+This was built (`6e47fb29`), and undone. An export of several origins as CSV, GeoJSON or GeoParquet got the same file beside it, and was
+converted to NDJSON and imported in parts. Each record came back with its own credit. But a table is what people edit and import, and the
+test of the fixes found at once:
+
+- An edited table passed its dry run, and then one part was committed and the next refused.
+- `revert` of the printed root undid only the last part.
+- `--dataset` was dropped, so an embargo by that name held nothing back.
+
+The first and last can be mended, but the second is the design: a credit belongs to a commit, and an import of a table is promised to be one.
+Too many credits are the lesser fault. The export also took 1.3 s of CPU in place of 0.8, for 300,000 records. A fix needs credits
+for parts of one commit.

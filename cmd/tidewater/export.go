@@ -85,7 +85,7 @@ func (a *app) export(path, formatName string, q tidewater.Query, p export.Public
 		a.partUnlessCredited(result.Credits)
 		return a.describeAnswer(result, false)
 	}
-	q.Origins = format != export.Archive && format != export.Table
+	q.Origins = format == export.NDJSON
 	answer, err := a.answer(q, format)
 	if err != nil {
 		return err
@@ -105,15 +105,13 @@ func (a *app) export(path, formatName string, q tidewater.Query, p export.Public
 	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format, "credits": answer.Credits}, "%s", answer.Root)
 }
 
-// saveExport writes an answer's file, its origins, and for NDJSON its credits: beside both names, if path is a link.
+// saveExport writes an answer's file, and for NDJSON its credits and origins: beside both names, if path is a link.
 func saveExport(path string, answer *export.Answer, format export.Format, layout export.Layout) error {
 	target := followLinks(path)
 	beside := map[string]func(io.Writer) error{} // nil for a file that is not to be there
 	for _, name := range []string{target, path} {
-		if !isFile(target) {
-			break
-		} else if beside[name+dwc.OriginsSuffix] = originsWriter(answer); format == export.NDJSON {
-			beside[name+dwc.CreditsSuffix] = creditsWriter(answer)
+		if format == export.NDJSON && isFile(target) {
+			beside[name+dwc.CreditsSuffix], beside[name+dwc.OriginsSuffix] = creditsWriter(answer), originsWriter(answer)
 		}
 	}
 	names := slices.Sorted(maps.Keys(beside))

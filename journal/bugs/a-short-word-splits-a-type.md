@@ -7,7 +7,8 @@
 **Cause.** [The fix for `Co` and `CO`](cobalt-replaces-carbon-monoxide.md) took every word of two letters for a symbol.
 
 **Fix.** Any word may start with a capital, so a word of two letters is a symbol only if its second is one, or if it starts with the M
-of mega. `wt` is none in any case.
+of mega. Nor is one that has a point after it, as in `NO. OF EGGS`, or a word such as `wt` or `at` beside others.
+At first `wt` was none even by itself, and the test of the fixes found a water temperature, `WT`, added to weights.
 
 **Cost, and what is left.** `co` now means `Co`. `TL` and `tl` stay two types, as `Tl` is thallium. A boat that upgrades at sea,
 and keeps only the matches of a measurement, exits 3 for that until it has synced.

@@ -21,7 +21,7 @@ import (
 	"tidewater/internal/front/terms"
 )
 
-// A credit belongs to a commit. So an export says in a file beside it which records have which, and it is
+// A credit belongs to a commit. So an export as NDJSON says in a file beside it which records have which, and it is
 // restored by one import for each. See journal/a-backup-of-the-records.md.
 
 // OriginsSuffix makes the name of that file. export.Answer.WriteOrigins has its form.
@@ -42,14 +42,7 @@ func importBackup(ctx context.Context, db tidewater.DB, path string, how tidewat
 	if err := b.readOrigins(path + OriginsSuffix); err != nil {
 		return Result{}, err
 	}
-	src, err := openSource(ctx, path, "", o.Format, nil, nil)
-	if err != nil {
-		return Result{}, err
-	}
-	defer src.Close()
-	if src.format != formatNDJSON {
-		return b.importTable(ctx, db, path, how, o)
-	} else if o.origin = new(tidewater.Origin); len(b.origins) == 1 {
+	if o.origin = new(tidewater.Origin); len(b.origins) == 1 {
 		o.origin = &b.origins[0]
 	}
 	trial := how
@@ -57,45 +50,16 @@ func importBackup(ctx context.Context, db tidewater.DB, path string, how tidewat
 	whole, err := importFile(ctx, db, path, trial, o)
 	if err != nil {
 		return whole, err
+	} else if slices.ContainsFunc(b.origins, func(o tidewater.Origin) bool { return o.Partial }) {
+		whole.Summary.note(partialOrigins, path+OriginsSuffix)
 	}
-	if b.notePartial(&whole, path); trial.DryRun == how.DryRun {
+	if trial.DryRun == how.DryRun {
 		return whole, nil
-	} else if err := b.sortLines(rawtable.DecodeBOM(src.in), path, ""); err != nil {
+	} else if err := b.sortLines(ctx, path); err != nil {
 		return Result{}, err
 	}
+	whole.Summary.Sample = nil
 	return b.restore(ctx, db, whole, how, o)
-}
-
-// importTable restores an export in another format, by way of NDJSON. A row that was added to it gets all its credits.
-func (b *backup) importTable(ctx context.Context, db tidewater.DB, path string, how tidewater.ImportOptions, o Options) (Result, error) {
-	trial := how
-	trial.DryRun = true
-	whole, err := importFile(ctx, db, path, trial, o)
-	if err != nil {
-		return whole, err
-	} else if b.notePartial(&whole, path); how.DryRun {
-		return whole, nil
-	}
-	var converted scratch.Spool
-	defer converted.Close()
-	_, err = Convert(ctx, path, o, &converted)
-	lines, failed := converted.Reader()
-	added := len(b.origins)
-	if b.origins = append(b.origins, tidewater.Origin{Credit: whole.Summary.Credit}); cmp.Or(err, failed) != nil {
-		return Result{}, cmp.Or(err, failed)
-	} else if err := b.sortLines(lines, path, strconv.Itoa(added)); err != nil {
-		return Result{}, err
-	} else if !slices.ContainsFunc(b.extents[:added], func(own [][2]int64) bool { return own != nil }) {
-		return importFile(ctx, db, path, how, o) // another file has taken the export's name, or the ids are changed
-	}
-	whole.Summary.Credit = o.Credit
-	return b.restore(ctx, db, whole, how, Options{Credit: o.Credit, Memory: o.Memory})
-}
-
-func (b *backup) notePartial(r *Result, path string) {
-	if slices.ContainsFunc(b.origins, func(o tidewater.Origin) bool { return o.Partial }) {
-		r.Summary.note(partialOrigins, path+OriginsSuffix)
-	}
 }
 
 func (b *backup) readOrigins(path string) error {
@@ -128,17 +92,22 @@ func (b *backup) parseOrigins(r io.Reader, name string) error {
 	return b.originOf.Err
 }
 
-// sortLines refuses a record that has no origin, as it would lose its licence, unless it is given the place of one for those.
-func (b *backup) sortLines(r io.Reader, path, otherwise string) error {
+// sortLines refuses a record that has no origin, as it would lose its licence.
+func (b *backup) sortLines(ctx context.Context, path string) error {
+	src, err := openSource(ctx, path, "", formatNDJSON, nil, nil)
+	if err != nil {
+		return err
+	}
+	defer src.Close()
 	b.extents = make([][][2]int64, len(b.origins))
-	lines, offset := bufio.NewScanner(r), int64(0)
+	lines, offset := bufio.NewScanner(rawtable.DecodeBOM(src.in)), int64(0)
 	lines.Buffer(nil, rawtable.MaxRow)
 	for n := 1; lines.Scan(); n++ {
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
 			continue
 		}
 		id := gjson.GetBytes(lines.Bytes(), terms.IDField).String()
-		place, err := strconv.Atoi(cmp.Or(b.originOf.Get(id), otherwise))
+		place, err := strconv.Atoi(b.originOf.Get(id))
 		if err != nil {
 			return cmp.Or(b.originOf.Err, op.BadInput("%s, line %d: %[1]s%[3]s doesn't say which data set record %q is of, so nothing was "+
 				"imported; import that record by itself, or remove that file to give every record all the credits", path, n, OriginsSuffix, id))
@@ -154,7 +123,7 @@ func (b *backup) sortLines(r io.Reader, path, otherwise string) error {
 		}
 		offset += int64(size)
 	}
-	return cmp.Or(lines.Err(), b.originOf.Err)
+	return lines.Err()
 }
 
 // restore imports each origin's lines. Its result has the counts of the whole file's trial, and the last root.
@@ -164,7 +133,6 @@ func (b *backup) restore(ctx context.Context, db tidewater.DB, whole Result, how
 		return Result{}, err
 	}
 	began := false
-	whole.Summary.Sample = nil
 	for i, extents := range b.extents {
 		if extents == nil {
 			continue

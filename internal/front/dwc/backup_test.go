@@ -15,54 +15,15 @@ import (
 
 // backUp returns the path of an export as NDJSON, with its origins beside it, and those.
 func (d desk) backUp(f tidewater.Filter) (string, []tidewater.Origin) {
-	return d.backUpAs(export.NDJSON, f)
-}
-
-func (d desk) backUpAs(format export.Format, f tidewater.Filter) (string, []tidewater.Origin) {
-	a, err := export.Ask(d.t.Context(), d, tidewater.Query{Filter: f, Credits: true, Origins: true}, format)
+	a, err := export.Ask(d.t.Context(), d, tidewater.Query{Filter: f, Credits: true, Origins: true}, export.NDJSON)
 	must(d.t, err)
 	defer a.Close()
 	var lines, origins bytes.Buffer
-	must(d.t, a.Write(&lines, export.Layout{RootColumn: true}))
+	must(d.t, a.Write(&lines, export.Layout{}))
 	must(d.t, a.WriteOrigins(&origins))
-	path := writeFile(d.t, "backup"+format.Extension(), lines.String())
+	path := writeFile(d.t, "backup.ndjson", lines.String())
 	must(d.t, os.WriteFile(path+OriginsSuffix, origins.Bytes(), 0o600))
 	return path, a.Origins
-}
-
-func TestAnExportGivesEachRecordItsOwnCredit(t *testing.T) {
-	d := newDesk(t)
-	for id, licence := range map[string]string{"a": "CC0", "b": "CC-BY-NC"} {
-		d.mustBring("occurrenceID,decimalLatitude,decimalLongitude,note\n"+id+",55.5,3.5,=1\n", Options{Credit: tidewater.Credit{Licence: licence}})
-	}
-	want, _ := d.export(export.NDJSON)
-	for _, format := range []export.Format{export.CSV, export.GeoJSON, export.GeoParquet} {
-		path, _ := d.backUpAs(format, tidewater.Filter{})
-		again, licences := desk{newPeer(t), t}, map[string]string{"a": "CC0", "b": "CC-BY-NC"}
-		if format == export.CSV {
-			sheet, err := os.ReadFile(path)
-			must(t, err)
-			must(t, os.WriteFile(path, append(sheet, "added,56,4,,,\n"...), 0o600))
-			licences["added"] = "CC-BY-NC; CC0"
-		}
-		for _, fresh := range []int{len(licences), 0} {
-			r, err := Import(t.Context(), again, path, tidewater.ImportOptions{}, Options{})
-			if must(t, err); r.New != int64(fresh) || r.Changed != 0 {
-				t.Errorf("%s has %d new records and %d changed, want %d and none", format, r.New, r.Changed, fresh)
-			}
-		}
-		for id, licence := range licences {
-			if _, origins := again.backUp(tidewater.Filter{IDFrom: id, IDTo: id + "\x00"}); origins[0].Licence != licence {
-				t.Errorf("from %s, the licence of %s is %q", format, id, origins[0].Licence)
-			}
-		}
-		got, _ := again.export(export.NDJSON)
-		for line := range strings.Lines(want) {
-			if !strings.Contains(got, line) {
-				t.Errorf("%s comes back as %s", format, got)
-			}
-		}
-	}
 }
 
 func TestBackup_BringsBackEachRecordsOrigin(t *testing.T) {

@@ -37,14 +37,14 @@ func TestKnownBugSomeRowsDoNotGetTheNameOfTheirDataset(t *testing.T) {
 	})
 }
 
-func TestKnownBugAnArchiveGivesEachRecordEveryCredit(t *testing.T) {
+func TestKnownBugACSVExportGivesEachRecordEveryCredit(t *testing.T) {
 	knownbug.Expect(t, "the licence is", func(t *testing.T) {
 		d, again := newDesk(t), desk{newPeer(t), t}
 		for id, licence := range map[string]string{"a": "CC0", "b": "CC-BY-NC"} {
 			d.mustBring("occurrenceID\n"+id+"\n", Options{Credit: tidewater.Credit{Licence: licence}})
 		}
-		archive, _ := d.export(export.Archive)
-		importInto(t, again.Peer, writeFile(t, "a.zip", archive), tidewater.ImportOptions{})
+		sheet, _ := d.export(export.CSV)
+		again.mustBring(sheet, Options{})
 		if _, origins := again.backUp(tidewater.Filter{IDTo: "b"}); origins[0].Licence != "CC0" {
 			t.Errorf("the licence is %q", origins[0].Licence)
 		}

@@ -44,9 +44,9 @@ func (s *spanSplitter) Write(p []byte) (int, error) {
 	return len(p), cmp.Or(err, failed)
 }
 
-// HasOrigins reports whether the records have anything for WriteOrigins to write. Any format but NDJSON has room for one.
+// HasOrigins reports whether the records have anything for WriteOrigins to write.
 func (a *Answer) HasOrigins() bool {
-	if len(a.query.Fields) > 0 && !slices.Contains(a.query.Fields, terms.IDField) || a.format != NDJSON && len(a.Origins) < 2 {
+	if len(a.query.Fields) > 0 && !slices.Contains(a.query.Fields, terms.IDField) {
 		return false
 	}
 	return slices.ContainsFunc(a.Origins, func(o tidewater.Origin) bool { return o.Credit != tidewater.Credit{} || o.Events || o.Names != nil })

@@ -6,18 +6,21 @@ import (
 	"unicode"
 )
 
-// shortWords mean the same in any case, though they are as short as symbols.
-var shortWords = strings.Fields("a an as at by de id of on or ph to wt")
+// These mean the same in any case, though they are as short as symbols. A label of one word, such as WT, has no small ones.
+var shortWords, smallWords = strings.Fields("id ph"), strings.Fields("a an as at by de of on or to wt")
 
 // Fold returns what the spellings of a measurement's type or unit have in common: its words in small letters, and its
 // symbols as they are. Co is cobalt and CO a gas, and mPa is not MPa.
 func Fold(label string) string {
 	var folded strings.Builder
+	whole := label
 	for label != "" {
 		start := len(label) - len(strings.TrimLeftFunc(label, func(r rune) bool { return !unicode.IsLetter(r) }))
 		end := len(label) - len(strings.TrimLeftFunc(label[start:], unicode.IsLetter))
 		word := label[start:end]
-		if lower := strings.ToLower(word); lower != word && (!isSymbol(word) || slices.Contains(shortWords, lower)) {
+		isShortened := len(word) == 2 && strings.HasPrefix(label[end:], ".") // no symbol takes a point
+		if lower := strings.ToLower(word); lower != word && (!isSymbol(word) || isShortened || slices.Contains(shortWords, lower) ||
+			word != whole && slices.Contains(smallWords, lower)) {
 			word = lower
 		}
 		folded.WriteString(label[:start])
