@@ -1021,3 +1021,11 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `wt-joins-two-types` | `WT` is added to `wt`, and `NO. OF EGGS` is left out of `no. of eggs` | trial of the fixes to answers | [Fixed](bugs/a-short-word-splits-a-type.md) |
 | `an-export-is-imported-by-half` | An edited CSV with its origins beside it is committed in part | trial of the fixes to answers | [Fixed](a-backup-of-the-records.md#the-same-for-other-formats) |
 | `an-exports-import-drops-dataset` | Such a CSV's import drops `--dataset`, and an embargo then misses it | trial of the fixes to answers | [Fixed](a-backup-of-the-records.md#the-same-for-other-formats) |
+| `many-queries-at-once-exhaust-memory` | 300 plain queries at once take a peer past 1,600 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `parquet-imports-at-once-exhaust-memory` | Four Parquet imports at once take a peer to 1,285 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `a-stalled-upload-blocks-other-commits` | Two clients that stall in large JSON bodies hold up all other large ones | trial of the fixes | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `max-bytes-never-gets-past-a-large-leaf` | `sync --max-bytes` never ends if a leaf is over the limit | operator's tools | [Fixed](bugs/limited-syncs-that-never-ended.md) |
+| `max-bytes-never-gets-the-shared-tags` | `sync --max-bytes` never ends after many new shared tags | operator's tools | [Fixed](bugs/limited-syncs-that-never-ended.md) |
+| `dry-run-downloads-the-shared-tags` | `sync --dry-run` fetches all new shared tags, and foretells none | operator's tools | [Fixed](bugs/limited-syncs-that-never-ended.md) |
+| `small-limits-cost-over-twice` | Syncs under a small limit can take six times the bytes of one | the property of links | [Open](bugs/limited-syncs-that-never-ended.md#what-is-left) |
+| `dials-jam-a-thin-link` | At 2.4 kbit/s, a serving boat's dials fill its link, and its first call exits 3 | the benchmark | [Fixed](bugs/dials-jam-a-thin-link.md) |

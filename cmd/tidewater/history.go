@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -43,30 +44,34 @@ with --json, and exits 3. Ask again: the indexing goes on from where it was.
 
 // printHistory prints lines of tidewater.Change, one at a time. With --json, they and rest make one object.
 func (a *app) printHistory(changes io.Reader, rest object) error {
-	lines, w := json.NewDecoder(changes), bufio.NewWriter(a.stdout)
+	w := bufio.NewWriter(a.stdout)
 	if !a.json {
-		for lines.More() {
-			var c tidewater.Change
-			if err := lines.Decode(&c); err != nil {
-				return err
-			}
+		err := eachValue(changes, func(c tidewater.Change) {
 			edit := either(c.Withdrawn, "Took back its own row. Any record that the row hid shows again.", string(c.Edit))
 			fmt.Fprintf(w, "%s\n    %s\n", describeCommit(c.CommitInfo), edit)
-		}
-		return w.Flush()
+		})
+		return cmp.Or(err, w.Flush())
 	}
 	fmt.Fprint(w, `{"changes":[`)
-	for separator := ""; lines.More(); separator = "," {
-		var c json.RawMessage
-		if err := lines.Decode(&c); err != nil {
-			return err
-		}
-		fmt.Fprintf(w, "%s%s", separator, c)
-	}
+	var separator string
 	var members bytes.Buffer
-	if err := encodeJSON(&members, rest); err != nil {
+	err := eachValue(changes, func(c json.RawMessage) { fmt.Fprintf(w, "%s%s", separator, c); separator = "," })
+	if err = cmp.Or(err, encodeJSON(&members, rest)); err != nil {
 		return err
 	}
 	fmt.Fprintf(w, "],%s", members.Bytes()[1:])
 	return w.Flush()
+}
+
+// eachValue passes f the JSON values of a stream.
+func eachValue[T any](r io.Reader, f func(T)) error {
+	for values := json.NewDecoder(r); ; {
+		var v T
+		if err := values.Decode(&v); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		f(v)
+	}
 }

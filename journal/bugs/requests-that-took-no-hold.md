@@ -1,4 +1,4 @@
-# Three kinds of request took memory outside the budget
+# Five kinds of request took memory outside the budget
 
 **Found by** the tests of the operator's tools.
 
@@ -9,13 +9,20 @@
 | Four GeoParquet exports of 1 MB records | 1,050 | 595 | The writer took no hold |
 | Sixteen of 10 kB records | 1,213 | 590 | The same |
 | One of 16,000 fields | 1,090 | 642 | Each column had a page of up to 256 KiB, and a buffer of 32 |
+| 300 plain queries over HTTP | Over 1,600 | 657 | Each has spools and buffers of some 5 MiB, and took no hold |
+| Four imports of a Parquet file with long texts | 1,200 to 1,285 | 604 | Each could open 384 MiB of pages |
 
-**Fix.** All three draw on [the budget](../one-budget-of-memory.md). A body's hold grows as it is read, and lasts as long as
-its request. A tally looks at its size after every 32 KiB of records, and counts its queue once that is as long. An export asks
+**Fix.** All five draw on [the budget](../one-budget-of-memory.md). A body is spooled, and then takes a hold that lasts as long as
+its request. A search over HTTP takes 10 MiB, and eight may always run. An import takes twice its open pages. A tally looks at its size after every 32 KiB of records, and counts its queue once that is as long. An export asks
 for four row groups and 32 KiB a column, and the columns' pages share 16 MiB. It no longer writes each page's least and greatest
 value into that page's header: 200 MB of long values had made a file of 521. The statistics of each column and the column index remain.
 
-**Cost.** Large bodies and exports wait their turn, behind a client that stalls in the middle of a large body too. A table of
-over 64 columns has smaller pages.
+**The first fix had a bug,** which a trial of it found. A body's hold grew as it was read, so two clients that stalled in large
+bodies held up every other body of over 200 kB, without end. No hold is now taken while a client is waited for, and over
+HTTP none of these waits outlasts the request's timeout.
 
-**Tests.** `TestLargeBodiesWaitForMemory`, `TestATallyOfLongValuesAsksForRoomAsItGrows`, `TestGeoParquetAsksForTheMemoryThatItTakes`.
+**Cost.** Large requests wait their turn. A JSON body of over 4 MiB needs that room in `TMPDIR`. An export of over 64 columns has
+smaller pages.
+
+**Tests.** `TestLargeBodiesWaitForMemory`, `TestStalledBodiesHoldUpNoOther`, `TestManySearchesWaitForMemory`, `TestLargeParquetPagesWaitForMemory`,
+`TestATallyOfLongValuesAsksForRoomAsItGrows`, `TestGeoParquetAsksForTheMemoryThatItTakes`.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +13,7 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/base/op"
+	"tidewater/internal/front/scratch"
 )
 
 const (
@@ -28,32 +28,32 @@ const (
 // bodies is the JSON bodies' share of the budget, which is the process's.
 var bodies memory.Share
 
-// readBody decodes one JSON value into v. An empty body leaves v as it is.
+// readBody decodes one JSON value into v. An empty body leaves v as it is. It takes its memory only once all has come, so
+// that a client which stalls holds up no other.
 func readBody(r *http.Request, v any) error {
-	body := &heldReader{Reader: http.MaxBytesReader(nil, r.Body, maxBody), ctx: r.Context(), hold: bodies.Hold()}
-	defer func() { context.AfterFunc(r.Context(), body.hold.Release) }() // what is decoded lasts as long as the request
-	return decode(body, v)
-}
-
-// A heldReader waits for room for all that it has read.
-type heldReader struct {
-	io.Reader
-	ctx  context.Context
-	hold *memory.Hold
-	read int64
-}
-
-func (r *heldReader) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	r.read += int64(n)
-	return n, cmp.Or(r.hold.Resize(r.ctx, bodyCopies*r.read), err)
-}
-
-func decode(body io.Reader, v any) error {
-	text, err := io.ReadAll(body)
-	if err != nil {
+	var spool scratch.Spool
+	defer spool.Close()
+	if _, err := io.Copy(&spool, http.MaxBytesReader(nil, r.Body, maxBody)); err != nil && spool.Err == nil {
 		return op.BadInput("the request's body: %w", err)
 	}
+	body, err := spool.Reader()
+	if err != nil {
+		return err
+	}
+	hold := bodies.Hold()
+	err = awaitMemory(r.Context(), hold, bodyCopies*spool.Size)
+	context.AfterFunc(r.Context(), hold.Release) // what is decoded lasts as long as the request
+	if err != nil {
+		return err
+	}
+	text := make([]byte, spool.Size)
+	if _, err := io.ReadFull(body, text); err != nil {
+		return err
+	}
+	return decode(text, v)
+}
+
+func decode(text []byte, v any) error {
 	if itemsOf(gjson.ParseBytes(text), true) > maxItems {
 		return op.BadInput("the request's body has more than %d names and items; send fewer at a time", maxItems)
 	}
@@ -65,7 +65,7 @@ func decode(body io.Reader, v any) error {
 	}
 	d := json.NewDecoder(bytes.NewReader(text))
 	d.DisallowUnknownFields()
-	err = d.Decode(v)
+	err := d.Decode(v)
 	if err == nil {
 		if _, err = d.Token(); err == nil {
 			err = errors.New("more follows the first value")

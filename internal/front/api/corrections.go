@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -69,7 +68,7 @@ func readCorrection(r *http.Request, v any) error {
 	if _, err := parseFilter(only.Filter, r.URL.Path+" needs the member filter"); err != nil {
 		return err
 	}
-	return decode(bytes.NewReader(body), v)
+	return decode(body, v)
 }
 
 // diffParams has from and to for the roots, so the filter's dates go by other names.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	_ "embed"
 	"encoding/json"
@@ -84,7 +83,7 @@ func (s *server) query(out *reply, r *http.Request) error {
 	out.header.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="tidewater-%.12s%s"`, a.Root, format.Extension()))
 	hold := s.exports.Hold()
 	defer hold.Release()
-	layout.Room = func(bytes int64) error { return hold.Resize(r.Context(), bytes) }
+	layout.Room = func(bytes int64) error { return awaitMemory(r.Context(), hold, bytes) }
 	err = a.Write(out, layout)
 	for _, lack := range a.LacksForOBIS {
 		out.header.Add("Tidewater-Lacks-For-Obis", fmt.Sprintf("%s=%d", lack.Term, lack.Records))
@@ -248,7 +247,7 @@ func parseFilter(body json.RawMessage, need string) (f *tidewater.Filter, err er
 			return nil, errEmpty(name)
 		}
 	}
-	err = decode(bytes.NewReader(body), &f)
+	err = decode(body, &f)
 	return f, err
 }
 

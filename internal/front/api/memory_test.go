@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewater"
 	"tidewater/internal/base/memory"
@@ -26,9 +27,24 @@ func TestLargeBodiesWaitForMemory(t *testing.T) {
 	if err := read(impatient, large); !errors.Is(err, context.Canceled) {
 		t.Errorf("a second large body did not wait: %v", err)
 	}
+	if err := read(tidewater.WithTimeout(t.Context(), time.Millisecond), large); !errors.Is(err, tidewater.ErrUnreachable) {
+		t.Errorf("one with a timeout ends with: %v", err)
+	}
 	must(t, read(impatient, "{}"))
 	end()
 	must(t, read(t.Context(), large))
+}
+
+func TestStalledBodiesHoldUpNoOther(t *testing.T) {
+	for range 2 {
+		body, client := io.Pipe()
+		defer client.CloseWithError(io.ErrUnexpectedEOF)
+		go readBody(httptest.NewRequestWithContext(t.Context(), "POST", "/api/commit", body), new(struct{}))
+		_, err := io.WriteString(client, strings.Repeat(" ", maxBody-2))
+		must(t, err)
+	}
+	r := httptest.NewRequestWithContext(t.Context(), "POST", "/api/commit", strings.NewReader(strings.Repeat(" ", 1<<20)+"{}"))
+	must(t, readBody(r, new(struct{})))
 }
 
 // A busyDB begins each query, and ends none until its request does.

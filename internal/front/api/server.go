@@ -228,13 +228,23 @@ const (
 // inTurn runs a route's handler. One that takes a filter first waits for memory, unless it may itself wait for news.
 func (s *server) inTurn(rt route, out *reply, r *http.Request) error {
 	if slices.Contains(rt.params, "bbox") && !r.URL.Query().Has("wait") {
-		hold, err := s.searches.Take(r.Context(), searchBytes)
+		hold := s.searches.Hold()
 		defer hold.Release()
-		if err != nil {
+		if err := awaitMemory(r.Context(), hold, searchBytes); err != nil {
 			return err
 		}
 	}
 	return rt.handler(out, r)
+}
+
+// awaitMemory resizes a hold, and waits for that no longer than the request's timeout.
+func awaitMemory(ctx context.Context, hold *memory.Hold, bytes int64) error {
+	if timeout := op.Timeout(ctx); timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, timeout, op.Unreachable("other requests have the peer's memory; try again"))
+		defer cancel()
+	}
+	return hold.Resize(ctx, bytes)
 }
 
 func (s *server) send(w http.ResponseWriter, r *http.Request, out *reply, body *io.SectionReader) {
