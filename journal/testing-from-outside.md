@@ -199,3 +199,25 @@ Nobody from outside has tried the fixes to these finds.
 `early-protocol-1-boat-misreads-records` upgrades an only station from folder 1, and then has another join. Such a folder already counted as restored,
 and [the gate](one-gate.md) now lets nobody join until the loss is accepted. With one `repair --accept-loss` in its set-up the script passes.
 No test in the repository is as strict, as none runs that old binary.
+
+## At `8e119f03`
+Three testers found 23 bugs: 11 in the clients, 10 in the operator's tools and the limits, and two stalls in the core. [The list](bug-list.md#since-30dd7ed6) has them.
+
+| What was run | Seeds | Result |
+|---|---|---|
+| The recorder, on 6, 32 and 9 stations | 73001 to 73003 | No loss or wrong answer. 14 late exits among 32, at a load of 60 to 200 |
+| Faults during overload, on 5 to 31 stations | 73102, 73103, 73105 to 73107 | Held. Ten audits of frozen stores at `all_copies` found every segment copied. 73101 met a fault of the harness, and 73104 was stopped for its disk |
+| Two stations killed after a small call, or during large ones | 73201 to 73208 | Every read was right. [One stall](bugs/a-cancelled-stand-in-blocks-the-seal.md) |
+| A fleet of `30dd7ed6` upgraded, with a boat at sea | 1, 2 | About 100 answers at old roots were the same, and pending commits settled. No whole publication was made afterwards |
+| The same pending commits, settled by both builds | 11 to 18 | The same roots and records |
+| Random backups, restores, wipes, retirements and repairs, against a model | 1 to 3 | Held |
+| 79 filters, by the command line, a scan, HTTP and Go | 1 | The same answers |
+| QGIS 3.22, on 74,600 real records | | [It cuts values](bugs/qgis-cuts-values.md) |
+
+The judge was changed for those runs, and nobody has checked that: it allows the two cases below and the feed's extra lines, and holds the counts of `review` only between bounds. A real systemd service is still untried.
+
+**Two flags of seed 31102 were the judge's.** In `head-lost-commits`, another user's `commit` overlapped the `sync`, and the judge wanted it from the moment that it began. None of 1,653 heads went back.
+In `edits-lack-a-commit`, it wanted an empty commit that the base already had.
+
+**Leads that nobody followed.** At a load of 200, small calls took 25 to 68 s behind calls of 9,000 to 45,000 edits. A `retire` beside small calls took 112 s.
+Sixteen reads of a merged record of 15 MB once reached 833 MiB, and so did 32 dry runs of `update` by a polygon of 3.6 MB.
