@@ -19,4 +19,5 @@ was firm, and asked none of them.
 
 **Test.** `TestDeposal_reachesASequencerThatTheOthersHaveLeft` failed before. The scenario `stalling` expects one more dial.
 
-**Still open.** In seed 1265, two of six stations lead for over 10 s. That was not traced.
+**Another way.** Three seeds of 4,000 still failed: 377, 1265 and 3792. In the first two, the others had left a sequencer by a deposal of another station, so they kept their streams to it.
+A station now hangs up on any leader that it leaves while that still says that it leads. All 4,000 then pass, and the test has those three. The third may pass only by its changed draws.

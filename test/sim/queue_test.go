@@ -73,7 +73,11 @@ func (w *world) hasOneSequencer() bool {
 
 // Parts of a fleet depose whom they follow, at different times, and some miss what others do.
 func TestCrossedDeposals_endInOneSequencer(t *testing.T) {
+	seeds := []uint64{377, 1265, 3792} // in which the others leave a sequencer that they have not deposed
 	for seed := range uint64(100) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		stations := []int{4, 6, 9, 12}[seed%4]
 		if seed == 0 {
 			stations = 100

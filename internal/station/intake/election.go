@@ -193,8 +193,8 @@ func (e *election) Elect(now epoch.Time, own Candidate) {
 	if best.by != nil && best.by.says.Sequencer == best.sequencer.id && (best.by == best.sequencer || best.sequencer.failed) {
 		leader, sequencer = best.by.id, best.sequencer.id
 	}
-	// A sequencer that has not heeded its deposal counts this station as a follower while their stream lasts, and so asks nobody.
-	if left := e.peers[e.leader]; leader != e.leader && e.Deposed(e.leader) && left != nil && left != self {
+	// One that goes on leading counts this station as a follower while their stream lasts, and so asks nobody.
+	if left := e.peers[e.leader]; leader != e.leader && left != nil && left != self && (e.Deposed(left.id) || left.says.Sequencer == left.id) {
 		e.out.Do(epoch.HangUp{To: left.id})
 		e.close(left)
 	}
