@@ -12,10 +12,11 @@ restore gave each record all of them, and an embargo by data set no longer found
 | **Note each record's commits while the query runs, and write `FILE.origins`** | Chosen |
 
 The query ends with the lengths of the runs of records that share an origin. The export writes those out by id, so the
-NDJSON may be sorted or cut. A restore tries the whole file as a dry run, and then imports each origin's lines.
+NDJSON may be sorted or cut. A restore tries the whole file and then each origin's lines as dry runs, and then imports those.
+At first it tried only the whole, and an edited backup was committed in part: `TestBackup_IsRefusedBeforeAnyPartIsCommitted`.
 
 ## Costs and limits
-- A restore of several data sets reads its file three times, and needs room for a copy in `$TMPDIR`. That was not timed.
+- A restore of several data sets reads its file four times, and needs room for a copy in `$TMPDIR`. That was not timed.
 - It is several commits. If it is killed between them, the same command does the rest.
 - The query holds 16 bytes for each change of origin between neighbouring records.
 - A record that two imports have written gets both credits, joined, and the first two of their names.

@@ -53,10 +53,14 @@ func importBackup(ctx context.Context, db tidewater.DB, path string, how tidewat
 	} else if slices.ContainsFunc(b.origins, func(o tidewater.Origin) bool { return o.Partial }) {
 		whole.Summary.note(partialOrigins, path+OriginsSuffix)
 	}
-	if trial.DryRun == how.DryRun {
+	if len(b.origins) == 1 {
 		return whole, nil
 	} else if err := b.sortLines(ctx, path); err != nil {
 		return Result{}, err
+	} else if _, err := b.restore(ctx, db, Result{}, trial, o); err != nil { // a part may be refused where the whole is not
+		return Result{}, err
+	} else if how.DryRun {
+		return whole, nil
 	}
 	whole.Summary.Sample = nil
 	return b.restore(ctx, db, whole, how, o)
@@ -137,7 +141,7 @@ func (b *backup) restore(ctx context.Context, db tidewater.DB, whole Result, how
 		if extents == nil {
 			continue
 		}
-		o.origin, o.Format, o.Stdin = &b.origins[i], formatNDJSON, &extentReader{all, extents}
+		o.origin, o.Format, o.Stdin = &b.origins[i], formatNDJSON, &extentReader{all, slices.Clone(extents)}
 		part, err := importFile(ctx, db, "-", how, o)
 		if err != nil && began {
 			return Result{}, fmt.Errorf("some of the data sets are imported; import the file again for the rest: %w", err)
@@ -146,7 +150,7 @@ func (b *backup) restore(ctx context.Context, db tidewater.DB, whole Result, how
 		}
 		whole.Root, whole.Breaches = part.Root, cmp.Or(whole.Breaches, part.Breaches)
 		whole.Summary.note(restoredApart, part.Root)
-		began = true
+		began = !how.DryRun
 	}
 	return whole, nil
 }

@@ -2,6 +2,8 @@ package dwc
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"reflect"
 	"strings"
@@ -24,6 +26,27 @@ func (d desk) backUp(f tidewater.Filter) (string, []tidewater.Origin) {
 	path := writeFile(d.t, "backup.ndjson", lines.String())
 	must(d.t, os.WriteFile(path+OriginsSuffix, origins.Bytes(), 0o600))
 	return path, a.Origins
+}
+
+func TestBackup_IsRefusedBeforeAnyPartIsCommitted(t *testing.T) {
+	d := newDesk(t)
+	for name, year := range map[string]int{"a": 2022, "b": 2021} {
+		table := "eventID," + logHeadings
+		for day := 10; day < 30; day++ {
+			table += fmt.Sprintf("%s%d,Gadus morhua,%d-01-%[2]d,55,3,%[2]d\n", name, day, year)
+		}
+		d.mustBring(table, Options{Dataset: name, Credit: tidewater.Credit{Title: name}})
+	}
+	path, _ := d.backUp(tidewater.Filter{})
+	before, _ := d.export(export.NDJSON)
+	edited := strings.Replace(strings.ReplaceAll(before, `Count":10`, `Count":100`), "2021-01-29", "2021-01-30", 1)
+	must(t, os.WriteFile(path, []byte(edited), 0o600))
+	for _, dry := range []bool{true, false} {
+		_, err := Import(t.Context(), d, path, tidewater.ImportOptions{DryRun: dry}, Options{})
+		if after, _ := d.export(export.NDJSON); !errors.Is(err, tidewater.ErrBadInput) || after != before {
+			t.Errorf("with DryRun %t it gives %v, and the records are as they were: %t", dry, err, after == before)
+		}
+	}
 }
 
 func TestBackup_BringsBackEachRecordsOrigin(t *testing.T) {
