@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"tidewater/internal/db/core"
 	"tidewater/internal/db/importer"
 	"tidewater/internal/merge/credit"
 	"tidewater/internal/model/history"
@@ -14,7 +15,10 @@ import (
 
 // writeOrigins ends the answer to a query for Origins.
 func (p *Peer) writeOrigins(ctx context.Context, finder credit.Finder, records *credit.Origins, w io.Writer) ([]Origin, error) {
-	origins, spans, err := records.Find(ctx, finder, p.datasetNames)
+	origins, spans, err := records.Find(core.Offline(ctx), finder, p.datasetNames)
+	if err != nil || slices.ContainsFunc(origins, func(o Origin) bool { return o.Partial }) && !core.AtSea(ctx) {
+		origins, spans, err = records.Find(ctx, finder, p.datasetNames)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1018,3 +1018,6 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `wt-joins-two-types` | `WT` is added to `wt`, and `NO. OF EGGS` is left out of `no. of eggs` | trial of the fixes to answers | [Fixed](bugs/a-short-word-splits-a-type.md) |
 | `an-export-is-imported-by-half` | An edited CSV with its origins beside it is committed in part | trial of the fixes to answers | [Fixed](a-backup-of-the-records.md#the-same-for-other-formats) |
 | `an-exports-import-drops-dataset` | Such a CSV's import drops `--dataset`, and an embargo then misses it | trial of the fixes to answers | [Fixed](a-backup-of-the-records.md#the-same-for-other-formats) |
+| `export-at-sea-waits` | At sea, an export with origins waits out its timeout | trial of the fixes to answers | [Fixed](bugs/export-at-sea-waits.md) |
+| `namesakes-without-positions-are-refused` | Two sites with a quadrat 1 and no positions are refused as one split event | trial of the fixes to answers | [Fixed](bugs/moved-haul-is-found-in-part.md) |
+| `a-summary-of-lists-is-no-json` | A list with an accent after an escape gives a line of `summary` that is no JSON | trial of the fixes to answers | [Fixed](bugs/one-name-in-many-spellings.md) |

@@ -5,7 +5,7 @@ The rows are those of the list of known bugs at `30dd7ed6`. Their numbers are no
 ## Answers
 | Row | What went wrong | State |
 |---|---|---|
-| K26 | `--event` gives a part of a split haul | [Fixed](bugs/moved-haul-is-found-in-part.md), but for a haul that was rewritten with another date or position. `TestKnownBugAHaulThatIsRewrittenWithAnotherDateIsFoundInPart` |
+| K26 | `--event` gives a part of a split haul | [Fixed](bugs/moved-haul-is-found-in-part.md), but for a rewritten haul whose parts share no date and position. `TestKnownBugAHaulThatIsRewrittenWithAnotherDateIsFoundInPart` |
 | K27 | A family leaves out a genus that the classification lacks | Proved. Two atlases that differ only in which family an unlisted genus truly has are the same bytes. It is refused if any record shows the family, and is otherwise [counted](unjudged.md). `TestTaxon_countsWhatNothingPlaces` |
 | K28 | An area misses a record on an unknown datum | Proved likewise, as the shift is in no record. It is counted. `TestArea_countsUnknownDatumsAtItsEdge` |
 | K29 | A box differs from its polygon | Fixed, for [datums](bugs/box-misses-what-the-same-polygon-finds.md) and for [180°](bugs/box-to-180-misses-minus-180.md) |

@@ -17,14 +17,15 @@ imported one by one, and it downloaded all 15,000 records of haul 1 for one crui
 `TestAKeptEventLeavesOthersThatShareItsHaulsAshore` rightly refuses.
 
 **Rewritten records, and common ids.** Records that are written anew show no move, and among many namesakes none were read. So
-two parts are also one event if nothing tells them apart: they have the same date and position, and no commit gave both their
+two parts are also one event if they have the same date and position, and no commit gave both their
 parents. The date and position spare the cruises that were imported one by one. The commit spares a site's transects, each with a
 quadrat 1. For an id with over three parents, the custodians first group by date and position, and only the records of a day that
 both parts share are read. That costs such a search one more count. Namesakes that were typed one by one with the same date
 and position are now refused.
 
-**What is left.** A haul that was rewritten with another date or position has the same records as two namesakes, and so has one with over
-three parents and no date or position. Only the history of every record of every namesake could tell, which a search can't afford.
+**What is left.** A rewritten haul whose parts share no date and position has the same records as two namesakes. Only the history of every
+record of every namesake could tell, which a search can't afford. At first two missing positions counted as the same, and the test of the fixes
+found two sites' quadrats refused for good: `TestNamesakesWithoutADateAndAPositionAreSearchedApart`.
 
 **Test.** `TestASplitHaulIsFoundWhenItIsRead`, `TestRevert_OfAMoveAtSeaIsToldOfTheSplitInPort` and
 `TestASplitEventIsToldOf`, which used to ask only for the warning. `TestNamesakesAreSearchedApart` and

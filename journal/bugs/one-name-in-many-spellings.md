@@ -21,6 +21,8 @@ those of its leaves that are there, and notes `spaces`.
 A query for a species in small letters now settles its doubtful word [by a count](count-by-a-lower-case-species-downloads-its-genus.md),
 as counts did.
 
+At first a list was made normal before it was decoded, and an accent could join the letter of an escape: `TestAppendKey_makesTheTextsOfAListNormal`.
+
 **Options.** An index of normal names would change every root. More mixtures grow as a power of the accents. To compare names
 without their accents would select leaves that no boat has kept.
 

@@ -19,7 +19,7 @@ import (
 )
 
 // Many surveys have a haul 1 at each station, so an id under two parents may be two events. It is one if a record shows
-// that it was moved, or if nothing tells the two apart: they have one date and position, and no commit wrote both.
+// that it was moved, or if the two have one date and position, and no commit wrote both.
 
 // ErrSplit matches the refusal of a search that would find a part of an event.
 var ErrSplit = op.Unreachable("this search would find only a part of an event")
@@ -66,7 +66,7 @@ func (c searchCheck) refuseParts(ctx context.Context, inPart splits.Census, find
 	seen := parts{}
 	see := func(_ []byte, s record.State) error {
 		places, date := PlacesOf(s), string(index.AppendKey(nil, s.Lookup(dateName)))
-		position := fmt.Sprint(index.Microdegrees(s))
+		x, y, isPlaced := index.Microdegrees(s)
 		for _, p := range places {
 			if len(inPart[p.Event]) < 2 {
 				continue
@@ -75,7 +75,9 @@ func (c searchCheck) refuseParts(ctx context.Context, inPart splits.Census, find
 			if few[p.Event] != nil && event != parent {
 				return splitError(p.Event, inPart)
 			}
-			seen.add(occasion{p.Event, date, position}, finds(places), parent)
+			if isPlaced && date != "" {
+				seen.add(occasion{p.Event, date, fmt.Sprint(x, y)}, finds(places), parent)
+			}
 		}
 		return nil
 	}

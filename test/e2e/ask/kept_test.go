@@ -1,10 +1,13 @@
 package ask_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
+	"time"
 
 	. "tidewater"
 	. "tidewater/test/harness"
@@ -189,5 +192,21 @@ func TestANewNameAtSea(t *testing.T) {
 				t.Errorf("the molluscs are %q, %v", idsOf(lines), err)
 			}
 		})
+	}
+}
+
+func TestTheOriginsOfAKeptAreaWaitForNoStationAtSea(t *testing.T) {
+	t.Parallel()
+	f, area := NewFleet(t, 1, 4), Filter{BBox: "-180,-90,180,90"}
+	Must(f.Stations[0].Import(Patient, Sightings(0, 3000), ImportOptions{Message: Credit{Licence: "CC0"}.Message(""), NamedAfter: FileName{Dataset: "Skua"}}))
+	f.Stations[0].MustSync()
+	boat := f.Join("boat")
+	Must(boat.Keep(Patient, area))
+	f.CutOff(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute) // which only a wait for the timeout reaches
+	defer cancel()
+	r, err := boat.Query(WithTimeout(ctx, time.Hour), Query{Filter: area, Credits: true, Origins: true}, io.Discard)
+	if err != nil || ctx.Err() != nil || len(r.Origins) != 1 || r.Origins[0].Licence != "CC0" || !r.Origins[0].Partial {
+		t.Errorf("the origins are %+v, %v, %v", r.Origins, err, ctx.Err())
 	}
 }

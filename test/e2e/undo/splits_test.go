@@ -317,6 +317,19 @@ func TestAHaulThatIsRewrittenOrHasManyNamesakesIsNotFoundInPart(t *testing.T) {
 	}
 }
 
+func TestNamesakesWithoutADateAndAPositionAreSearchedApart(t *testing.T) {
+	t.Parallel()
+	station := NewFleet(t, 1, 4).Stations[0]
+	for i, fields := range []string{`"year":2026`, `"eventDate":"2026"`, `"decimalLatitude":56,"decimalLongitude":3`} {
+		for _, site := range []string{"a", "b"} {
+			station.MustCommit(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"%s%d","eventID":"q%[2]d","parentEventID":%[1]q,%[3]s}}`, site, i, fields))
+		}
+	}
+	if r, err := station.Query(Patient, Query{Filter: Filter{Event: "a"}}, io.Discard); err != nil || r.Records != 3 {
+		t.Errorf("the search finds %d, %v", r.Records, err)
+	}
+}
+
 func TestKnownBugAHaulThatIsRewrittenWithAnotherDateIsFoundInPart(t *testing.T) {
 	knownbug.Expect(t, "it finds 1", func(t *testing.T) {
 		station := NewFleet(t, 1, 4).Stations[0]
