@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"io"
 
-	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 )
@@ -21,7 +20,7 @@ const longestBound = 256
 type footerTrimmer struct{ io.Writer }
 
 // close ends the file, with no long bounds in its footer.
-func (t *footerTrimmer) close(out *parquet.Writer) error {
+func (t *footerTrimmer) close(out rowGroupWriter) error {
 	w, end := t.Writer, new(bytes.Buffer)
 	err := out.Flush()
 	t.Writer = end

@@ -93,6 +93,7 @@ func (a *Answer) writeGeoParquet(w io.Writer, l Layout) error {
 type rowGroupWriter interface {
 	parquet.RowWriter
 	Flush() error
+	Close() error
 }
 
 // writeParquetRows hands over some rows at a time, as the writer's cost is mostly for each call and column.
