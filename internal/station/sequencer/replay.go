@@ -78,11 +78,12 @@ func (s *Sequencer) yields(r *replay) bool {
 
 // holdsBack reports whether some published epoch, or another large replay, may yet save a replay its work.
 // A small replay doesn't wait for the epochs that have been revived, as they may start from its segments.
-// No wait is long unless the replay is large and the epoch moves: the epoch may stay until the askers have their copies.
+// No wait is long unless the epoch moves: it may stay until the askers have their copies. Nor does a small replay wait
+// long for a large epoch, or for one that has lacked old segments.
 func (s *Sequencer) holdsBack(r *replay) bool {
 	limit := longestHeldBack + member.Slack(s.Size())
 	mayHelp := func(f *flight) bool {
-		if r.large {
+		if r.large || f.adopted == nil && !f.large && !f.hasLacked {
 			return s.now-max(r.asked, f.moved) < limit
 		}
 		return f.adopted == nil && s.now-r.asked < limit

@@ -257,6 +257,7 @@ func (s *Sequencer) report(from *station, r epoch.Report) {
 		if r.Moved && r.Failure == nil && !s.standsStill(f) {
 			s.noteMoved(f)
 		}
+		f.hasLacked = f.hasLacked || r.Lacks != ""
 		f.assembler.Report(s.now, from.id, r)
 	}
 	for _, f := range s.names[r.Epoch] {
