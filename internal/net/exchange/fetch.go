@@ -85,6 +85,8 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 	}
 	if x.isStation() {
 		j.stall = beforeBoats(ctx, j.stall)
+	} else {
+		defer x.startsOf(nil, brokeEarly, brokeLate)
 	}
 	todo, first := w.From, true
 	var moved atomic.Bool // in this pass

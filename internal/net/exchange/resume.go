@@ -59,6 +59,7 @@ const (
 )
 
 // startsOf returns the keys of the starts that this peer has of some subtrees' first nodes.
+// It drops those of nodes that have come by another way.
 func (x *Exchange) startsOf(subtrees []prolly.Subtree, owners ...string) (keys []partial.Key) {
 	for _, owner := range owners {
 		for _, h := range x.Partial.Of(owner) {

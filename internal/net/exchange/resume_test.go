@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"testing"
 
+	"tidewater/internal/merge/fetch"
 	"tidewater/internal/net/partial"
 	"tidewater/internal/store/chunk"
+	"tidewater/internal/store/prolly"
 	"tidewater/test/corpus"
 )
 
@@ -30,4 +32,19 @@ func FuzzResumedAnswer(f *testing.F) {
 			t.Errorf("took %q", c.Data)
 		}
 	})
+}
+
+func TestTheStartOfANodeThatComesAmongOthersIsDropped(t *testing.T) {
+	sh := newShore(t, 1, 1, 2000, 100)
+	station, segment := sh.stations[0], sh.segments[0]
+	boat := sh.boatAt(station)
+	boat.Partial = partial.Open(t.TempDir())
+	below := must(prolly.Decode(must(chunk.GetOne(patient, station.Store, segment.Hash)))).Children(segment)
+	boat.Partial.Save(partial.Key{Owner: brokeEarly, Chunk: below[len(below)-1].Hash}, 0, make([]byte, partial.Least))
+	if err := boat.Fetch(patient, fetch.Want{From: sh.segments}, nil); err != nil {
+		t.Fatal(err)
+	}
+	if left := boat.Partial.Of(brokeEarly); len(left) > 0 {
+		t.Errorf("%d starts are left of nodes that the boat has", len(left))
+	}
 }
