@@ -102,9 +102,10 @@ func (l *meteredConn) write(p []byte) (int, error) {
 	return n, err
 }
 
-// firstRTT returns the round trip of a socket that took so long to connect. Its first packets may have been lost.
+// firstRTT returns the round trip of a socket that took so long to connect. Its first packets may have been
+// lost, or this process kept waiting for a core.
 func (l *meteredConn) firstRTT(took time.Duration) time.Duration {
-	if l.tcp != nil && took >= slowTrip {
+	if l.tcp != nil {
 		return min(cmp.Or(leastRTT(l.tcp), took), took)
 	}
 	return took

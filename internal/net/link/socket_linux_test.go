@@ -3,6 +3,7 @@ package link
 import (
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -37,5 +38,16 @@ func TestAcks_areDelayedOnlyBetweenStations(t *testing.T) {
 			}
 			return err
 		}))
+	}
+}
+
+func TestFirstRTT_leavesOutAWaitForACore(t *testing.T) {
+	l := listen()
+	defer l.Close()
+	line := newFleet(t).node(member.Station).newSocket(must(net.Dial("tcp", l.Addr().String())))
+	defer line.Close()
+	const took = slowTrip - time.Millisecond
+	if got, want := line.firstRTT(took), min(leastRTT(line.tcp), took); want > 0 && got != want {
+		t.Errorf("the round trip is taken for %v, where the kernel measured %v", got, want)
 	}
 }
