@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
+	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/nodebatch"
 	"tidewater/internal/net/link"
@@ -314,8 +315,12 @@ func TestABusyStationRefersNewQueriesAndPassesOnRepeatedOnes(t *testing.T) {
 	station.server.traffic.novel = mostRelayed
 	sh.stations[1].Node.Close() // a custodian that the boat can't reach
 	fetchedAshore := func() int64 {
-		before := station.Node.Requests()
-		sh.query(sh.boatAt(station))
+		before, boat := station.Node.Requests(), sh.boatAt(station)
+		// A query may hang up between a parcel's last node and its end, and the station then drops the parcel.
+		if err := boat.reader().Ensure(patient, fetch.Want{From: history.Tree(sh.top), Select: documents, AnyOrder: true}); err != nil {
+			t.Fatal(err)
+		}
+		sh.query(boat)
 		return station.Node.Requests() - before
 	}
 	lacked := len(slices.DeleteFunc(slices.Clone(sh.segments), func(s prolly.Subtree) bool { return station.Store.Has(s.Hash) }))

@@ -304,6 +304,10 @@ func TestACollectionDoesNotWalkTheRootsThatAnEarlierOneHas(t *testing.T) {
 	for root := range want {
 		s.LastHeadAt(Must(chunk.ParseHash(root)), time.Now().Add(time.Hour))
 	}
+	// The loaded root expires in the first collection, however quick all this has been, and no epoch holds what is left of it.
+	now := time.Now()
+	Eventually(t, "the station let its epochs go", func() bool { return s.Core().DB.BusySince().After(now) })
+	s.LastHeadAt(Must(chunk.ParseHash(f.Loaded)), now.Add(-time.Hour))
 	reads := func() int64 {
 		before := s.Core().Store.Stats().ChunksRead
 		s.CollectWith(Brief)
