@@ -7,6 +7,8 @@ The rule of a revert was checked against two models that restate it, so a fault 
 `internal/db/revert/laws_test.go` plays two members' commands on one record, with the real edits, reverts and merge rule. The commands are put, import, two patches,
 delete, an update, a stale sheet, and the undo of any commit. It reads only what a user sees.
 
+The table has the first results. [Later ones](#an-undo-is-tried-out) are below.
+
 | Law | Says | All 15,361 histories of up to four commands | 1,000 histories of nine |
 |---|---|---|---|
 | Undo all | Undoing all commits since a root, newest first, gives that root's record | Holds | Holds |
@@ -42,10 +44,24 @@ whole. That left one of the 66. Only a record with a conflict, or something undo
 
 **A wrong guess:** that a record is as its target left it if it looks so. A concurrent undo of the row that the target replaced shows nothing, and must outlast this one.
 
+## A record stays whole
+The laws excused any undo that listed a field, and so hid the worst. A new one, "whole", says that a field which every row has is never missing after two undos. It was
+broken in 181 of 5,000 histories, some of [three commands](bugs/two-undos-empty-a-field.md). Of 3,000:
+
+| Change | Histories that break it |
+|---|---|
+| A value that waits behind a sheet comes back when that is undone | 100 |
+| An undo beside a rival leaves a trace too | 56 |
+| A trace is idle once its commit is redone; the undo of a whole write brings back what waited; and an undo writes again a rival that its target had replaced | 37 |
+| To fill any empty field from whatever waits | 6 fewer. Rejected: it freed a null too, and is a guess |
+
 ## What is left
-`TestKnownBugUndosOfTangledHistoriesBreakALaw` has a shrunk history for each law. Nearly all have a record with several rows, or a revert of a revert, and concurrent
-edits. Mostly a conflict comes or goes. But a value that was in conflict can be dropped, and after "redo all" a few show another value. Each fix so far has been one
-more case of the rule, and these would be too.
+`TestKnownBugUndosOfTangledHistoriesBreakALaw` has a shrunk history for "order" (5 of 3,000), "whole" (37) and "apart, listed" (56). One of 3,000 breaks "undo all" by a
+needless conflict over the record's deletion. Most of "whole" undo a row from under a patch, which lists the patched field, and then the patch. The value that the
+earlier row had is then in none of the three states that an undo reads, and the field is left empty, and listed. To leave the patch's value instead would be wrong
+wherever that row lacks the field, and nothing tells the two apart. The first undo would have to put the value behind the patch.
+
+A sheet's undone rival is another: what the sheet had spared waits behind it, where it should be in conflict with it. Only the sheet's commit says what it spared.
 
 ## The model's excuse stays
 Without `rewritten`, `test/rowmodel` breaks "no trace" in 5 of its 74,242 histories of up to five commits. In the first, a row is undone, a put removes it, and the put's undo

@@ -318,15 +318,7 @@ func (s states) restoring(fields, since []string) Edit {
 		}
 		e.restore(again(v, s.pin, where(since, func(field string) bool { return !contests(field) })))
 	}
-	isRowless := func(v cell) bool {
-		return v.field != Mark && !s.before.cellsOf(stamp).any(func(row cell) bool { return row.origin == v.origin || v.names(row.origin) })
-	}
-	for _, field := range where(fields, isField) { // what a concurrent revert puts behind the target is to count
-		stayed := s.after.cellsOf(field).any(func(v cell) bool { return isValue(v) && s.before.has(v) })
-		if stayed && s.added(field).hasOrigin(s.origin) && exists(s.before) && s.whole[0].survey().stamped && !s.whole[0].held().any(isRowless) {
-			e.besides = append(e.besides, cell{field: field, origin: s.origin, flagged: true, undone: true})
-		}
-	}
+	e.besides = s.trace(fields)
 	e.restore(s.removals(fields)...)
 	for _, row := range e.restored[stamp] { // another member may have undone it while the target had replaced it
 		takesBack := func(v cell) bool { return v.field == Mark && v.value != Live && v.origin == row.origin }
@@ -339,12 +331,28 @@ func (s states) restoring(fields, since []string) Edit {
 	}
 	e.restore(where(s.whole[0].spares(), isNamed)...)
 	spared := disagreeing(s.whole[1].spares().unhidden(), s.whole[2].spares().unhidden())
-	for _, v := range s.whole[2].spares().lackedBy(s.before) { // which a revert since has left to this one
+	for _, v := range s.whole[2].spares().lackedBy(s.before.lackedBy(s.after)) { // which a revert since has left to this one
 		if isNamed(v) && slices.Contains(spared, v.field) && v.behind == s.origin {
 			e.restore(again(v, false, nil))
 		}
 	}
 	return e
+}
+
+// trace lets count what a concurrent revert puts behind the target.
+func (s states) trace(fields []string) (nulls []cell) {
+	isRowless := func(v cell) bool {
+		return v.field != Mark && !s.before.cellsOf(stamp).any(func(row cell) bool { return row.origin == v.origin || v.names(row.origin) })
+	}
+	for _, field := range where(fields, isField) {
+		beside := s.after.cellsOf(field).any(func(v cell) bool { return isValue(v) && s.before.has(v) }) ||
+			s.rival(field).field != "" && isValue(s.rival(field))
+		if beside && s.added(field).hasOrigin(s.origin) && exists(s.before) && s.whole[0].survey().stamped && s.whole[2].survey().stamped &&
+			!s.whole[0].held().any(isRowless) {
+			nulls = append(nulls, cell{field: field, origin: s.origin, flagged: true, undone: true, behind: s.origin})
+		}
+	}
+	return nulls
 }
 
 // removals returns a null for each of the fields that the record lacked before.
@@ -379,22 +387,27 @@ func (s states) takeBack(changed, since []string) Edit {
 	}
 	named := distinct(taken, Record(where(s.now, goes)).fields(), []string{Mark})
 	e := newRestore(named...)
-	e.Scope = append(s.scope(taken...), s.origin)
+	e.Scope, e.besides = append(s.scope(taken...), s.origin), s.trace(taken)
 	for _, v := range s.now {
 		if slices.Contains(named, v.field) && slices.Contains(e.Scope, v.origin) && !v.isLiveMark() && !goes(v) {
 			e.restore(again(v, false, nil))
 		}
 	}
-	for _, v := range s.before.lackedBy(s.after).lackedBy(s.now) {
+	for _, v := range s.before.lackedBy(s.after) {
+		if s.now.has(v) && v.origin != behind[v.field] {
+			continue
+		}
 		if wasUndone := s.rival(v.field).isRemoval() && s.rival(stamp).field == ""; isTaken(v.field) && !wasUndone {
 			e.restore(s.under(behind[v.field], again(v, false, since)))
 		}
 	}
-	for _, v := range s.whole[2].spares().lackedBy(s.before) { // which an earlier revert has left to this one
+	for _, v := range s.whole[2].spares().lackedBy(s.before.lackedBy(s.after)) { // which an earlier revert has left to this one
 		if isTaken(v.field) && slices.Contains(e.Scope, v.behind) {
 			e.restore(again(v, false, nil))
 		}
 	}
+	lost := s.whole[0].spares().lackedBy(s.whole[1].spares()).lackedBy(s.whole[2].spares()).lackedBy(s.after).lackedBy(s.now)
+	e.restore(where(lost, func(v cell) bool { return isTaken(v.field) })...)
 	e.restore(s.removals(where(taken, func(field string) bool { return !slices.Contains(since, field) }))...)
 	if exists(s.now) {
 		e.restore(cell{field: Mark, value: Live})

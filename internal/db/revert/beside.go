@@ -92,7 +92,7 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 	if taken = u.withoutLoneEvent(taken); len(taken) == 0 {
 		return nil
 	}
-	r := &record.Restoration{Stamps: taken.has(stampField), Scope: u.scope(taken, []record.Dot{u.origin})}
+	r := &record.Restoration{Stamps: taken.has(stampField), Scope: u.scope(taken, []record.Dot{u.origin}), Besides: u.trace(taken)}
 	named, stamps := taken, u.scope(names{stampField}, nil)
 	goes := func(c cell) bool {
 		if c.removal { // it goes with its stamp
@@ -112,7 +112,7 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 	})
 	for _, rival := range record.ScopeOf(slices.Collect(maps.Values(behind))...).Origins {
 		for _, s := range u.before.sharesOf(func(c cell) bool {
-			return taken.has(c.field) && behind[string(c.field)] == rival && !u.after.has(c) && !u.now.has(c) && !u.wasUndone(c.field)
+			return taken.has(c.field) && behind[string(c.field)] == rival && !u.after.has(c) && (!u.now.has(c) || c.origin == rival) && !u.wasUndone(c.field)
 		}) {
 			back := record.Share{Source: u.under(rival, s).Answer(since.where(isField).list()), Fields: s.Fields}
 			back.Undone = back.Undone || s.Stamp == 0 && u.wasTakenBack(s.Origin) // it counts only if its row is redone
@@ -120,6 +120,7 @@ func (u undoing) takeBack(changed, since names) *record.Restoration {
 		}
 	}
 	r.Shares = append(r.Shares, u.waiting(taken, r.Scope)...)
+	r.Shares = append(r.Shares, u.sparesLost(taken)...)
 	r.Shares = append(r.Shares, u.removals(taken.where(func(name record.Name) bool { return isField(name) && !since.has(name) }))...)
 	if u.now.live() {
 		r.Shares = slices.Insert(r.Shares, 0, record.Share{Source: record.Source{Mark: record.MarkLive}})
@@ -138,24 +139,34 @@ func (u undoing) trace(changed names) []record.Share {
 	isTargets := func(c cell) bool { return c.origin == u.origin }
 	fields := changed.where(func(name record.Name) bool {
 		stayed := func(c cell) bool { return !c.removal && u.before.has(c) }
-		return isField(name) && slices.ContainsFunc(u.added(name), isTargets) && slices.ContainsFunc(u.after.cellsOf(name), stayed)
+		rival, hasRival := u.rival(name)
+		return isField(name) && slices.ContainsFunc(u.added(name), isTargets) &&
+			(hasRival && !rival.removal || slices.ContainsFunc(u.after.cellsOf(name), stayed))
 	})
 	namesRow := func(s record.Share) bool {
 		return slices.ContainsFunc(u.before.cellsOf(stampField), func(row cell) bool { return s.Rows.Has(row.origin) })
 	}
 	isRowless := func(s record.Share) bool { return hasValues(s) && !u.before.hasRow(s.Origin) && !namesRow(s) }
 	// The nulls are idle only while a row stands, so no value must be able to outlast the rows.
-	if len(fields) == 0 || !u.before.live() || !u.before.stamps.HasStandingRow() || slices.ContainsFunc(u.before.shares, isRowless) {
+	if len(fields) == 0 || !u.before.live() || !u.before.stamps.HasStandingRow() || !u.now.stamps.HasStandingRow() ||
+		slices.ContainsFunc(u.before.shares, isRowless) {
 		return nil
 	}
 	nulls := removal(u.origin, fields)
-	nulls.Undone = true
+	nulls.Undone, nulls.Behind = true, u.origin // or they would count once the target is redone
 	return []record.Share{nulls}
 }
 
+// sparesLost returns the values of some fields that were waiting behind a rival, and that the target has removed.
+func (u undoing) sparesLost(fields names) []record.Share {
+	left := alone(slices.Concat(u.after.spares, u.now.spares)...)
+	return u.before.sparesOf(func(c cell) bool { return fields.has(c.field) && !left.has(c) && !u.after.has(c) && !u.now.has(c) })
+}
+
 // waiting returns the values of some fields that earlier reverts have put behind the target's, for this one to bring back.
+// Those that the target had replaced come back anyway, but a sheet may have spared one.
 func (u undoing) waiting(fields names, target record.Scope) (shares []record.Share) {
-	for _, s := range u.now.sparesOf(func(c cell) bool { return fields.has(c.field) && !u.before.has(c) }) {
+	for _, s := range u.now.sparesOf(func(c cell) bool { return fields.has(c.field) && (!u.before.has(c) || u.after.has(c)) }) {
 		if target.Has(s.Behind) {
 			s.Behind = record.Dot{}
 			shares = append(shares, s)

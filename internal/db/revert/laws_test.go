@@ -187,6 +187,7 @@ func (p *play) undosCommute(first, second int, broken breach) {
 				listed = listed || a.left != "" || a.commits[len(a.commits)-1].edit.Op == 0
 			}
 			results[i] = a.sees()
+			staysWhole(a, fmt.Sprint(order, " in turn"), broken)
 		})
 	}
 	if !listed && results[0] != results[1] {
@@ -195,7 +196,8 @@ func (p *play) undosCommute(first, second int, broken breach) {
 	p.aside(func(a, b *person) {
 		a.revert(first)
 		b.revert(second)
-		if swap(a, b); !slices.Contains(results[:], a.sees()) && !strings.Contains(a.sees(), "|") {
+		swap(a, b)
+		if staysWhole(a, fmt.Sprint([]int{first, second}, " apart"), broken); !slices.Contains(results[:], a.sees()) && !strings.Contains(a.sees(), "|") {
 			law := "apart"
 			if a.left+b.left != "" {
 				law = "apart, listed"
@@ -203,6 +205,13 @@ func (p *play) undosCommute(first, second int, broken breach) {
 			broken(law, "the undos of %d and %d give %s apart, and %q in turn", first, second, a.sees(), results)
 		}
 	})
+}
+
+// Every row has x and z, and no command unsets them. So a record has both, whatever is undone.
+func staysWhole(p *person, undone string, broken breach) {
+	if fields := p.view(p.head); fields != nil && (fields["x"] == "" || fields["z"] == "") {
+		broken("whole", "after the undos of %s the record is %q", undone, p.sees())
+	}
 }
 
 // failing returns the breach that fails a test, unless its law is among those that may be broken.
@@ -251,7 +260,7 @@ func TestLaws_InLongHistories(t *testing.T) {
 
 var breakers = map[string]string{
 	"order":         "a put; b syncs patch-y; a syncs patch-y; b syncs put; a undo 2; b syncs undo 3",
-	"apart":         "a put; b syncs patch-x; a syncs undo 1; a undo 2; b patch-x; a syncs undo 1; a undo 5",
+	"whole":         "b put; a syncs put; a import; a patch-x; a undo 1",
 	"apart, listed": "a put; a patch-y; a put; a patch-y",
 }
 
@@ -279,7 +288,7 @@ func TestUndoOfAPatchBringsBackNoValueOfAnUndoneRow(t *testing.T) {
 		p.judge(p.failing("apart, listed"))
 	}
 	p := playOf(t, "b put; b patch-x; b import; b undo 0; a syncs put; a undo 4; a undo 1") // which broke the law of redo
-	p.judge(p.failing("apart, listed"))
+	p.judge(p.failing("apart, listed", "whole"))
 }
 
 func TestLaws_InTangledHistories(t *testing.T) {
@@ -288,11 +297,26 @@ func TestLaws_InTangledHistories(t *testing.T) {
 		"a put; a patch-x; b syncs import; b undo 0; a undo 1",
 		"a put; b syncs patch-y; a delete; a syncs undo 2; b syncs undo 3",
 		"a put; b syncs import; a delete; b undo 0; b syncs put",
+		"a put; b syncs patch-x; a syncs undo 1; a undo 2; b patch-x; a syncs undo 1; a undo 5",
 		"a put; b syncs undo 0; a stale-sheet; b syncs put; b stale-sheet",
 		"b put; a syncs import; a put; a undo 2; b syncs undo 0; b patch-y; a undo 1",
 	} {
 		p := playOf(t, story)
 		p.judge(p.failing("apart, listed"))
+	}
+}
+
+func TestUndosOfConcurrentEditsBringBackWhatWasBefore(t *testing.T) {
+	for _, story := range []string{
+		"a put; b syncs patch-x; a stale-sheet",
+		"a put; a put; b syncs undo 1; b patch-x; a patch-x",
+		"b put; b import; b import; b undo 2; a syncs undo 0",
+		"b import; b import; a syncs stale-sheet; b syncs undo 1; b import",
+		"b import; b put; a syncs undo 1; b put; a syncs undo 3",
+		"a put; b syncs patch-x; b stale-sheet; a undo 0",
+	} {
+		p := playOf(t, story)
+		p.judge(p.failing("apart, listed", "order"))
 	}
 }
 
