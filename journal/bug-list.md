@@ -992,3 +992,6 @@ The tables above are as they were at that commit.
 | `a-redo-leaves-out-a-put` | An undo and its redo lose a put, or a side of a conflict | the laws of undoing | [Fixed](bugs/a-redo-leaves-out-a-put.md) |
 | `flawed-position-publishes-the-haul` | A protected record's haul is published exact if its position has a flaw | clients and connectors | [Fixed](bugs/a-flawed-position-publishes-the-haul.md) |
 | `a-place-stays-after-a-higher-taxon` | A generalized name keeps a place after a higher taxon, or as its first word | clients and connectors | [Fixed](bugs/a-place-stays-after-a-higher-taxon.md) |
+| `two-undos-empty-a-field` | Undoing two concurrent edits leaves their field empty | the laws of undoing | [Open in part](bugs/two-undos-empty-a-field.md) |
+| `a-rolling-log-still-loses-a-row` | A rolling log loses its oldest row once the new day has begun | trial of the last fixes | [Fixed](bugs/a-later-row-takes-a-gone-rows-id.md) |
+| `a-place-stays-before-a-taxon` | A generalized name keeps a place before a taxon | trial of the last fixes | [Fixed](bugs/a-place-stays-after-a-higher-taxon.md) |

@@ -9,9 +9,10 @@ the last one's, with exit 0. So did the newest row of a rolling log of one site 
 for a mended cell. [The earlier fix](a-log-of-the-last-hauls-or-hours-loses-its-oldest.md) doubted only `eventTime`.
 
 **Fix.** A mended row stays in its place, and within its file's days. So under made ids, a file is refused if a changed like row doesn't follow the
-one whose number is before its own, whatever the column. So it is if a row gets a date after all others, or any other date while rows
+one whose number is before its own, whatever the column. So it is if a row gets the latest date or another time of day, or any other date while rows
 are gone, and if all its rows are changed or new, and some are each. `internal/db/importer/occasions.go` has these.
 
-**Cost.** To mend a like row and sort the file at once takes `--corrects`, as does a mended date that becomes the latest.
+**Cost.** To mend a like row and sort the file at once takes `--corrects`, as does a date that is mended to the file's last day. A time of day
+under an unusual heading still passes for a mended cell, if its species is in the file only once.
 
 **Test.** `TestImport_TellsALaterOccasionUnderAMadeIDFromAMendedRow`.

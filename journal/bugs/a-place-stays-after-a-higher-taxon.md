@@ -2,7 +2,8 @@
 
 **Found by** the testing of the clients and connectors.
 
-**How it showed.** With a classification, `PORIFERA SUNART`, `Paguridae sunart` and `Sunart sponge` were published whole.
+**How it showed.** With a classification, `PORIFERA SUNART`, `Paguridae sunart` and `Sunart sponge` were published whole. The first fix still let any
+Latin word or mark vouch for the one before it, as in `Sunart Porifera` and `Sunart algae`.
 
 **Cause.** Any first word stayed, and had an epithet unless the classification had species of it.
 

@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"strings"
+
 	"tidewater/internal/model/record"
 )
 
@@ -31,7 +33,14 @@ func (s *suspects) add(r *row, lost column) {
 	s.lost[lost] = true
 }
 
-var timeColumn = columnOf(record.NameOf("eventTime"))
+// timeColumns are the usual headings of a time of day.
+var timeColumns = func() map[column]bool {
+	is := map[column]bool{}
+	for name := range strings.FieldsSeq("eventTime time Time TIME hour Hour HOUR timestamp Timestamp utc UTC") {
+		is[columnOf(record.NameOf(name))] = true
+	}
+	return is
+}()
 
 // add takes a row and its last import.
 func (o *occasions) add(r *row, was sketch) {
@@ -43,7 +52,7 @@ func (o *occasions) add(r *row, was sketch) {
 		}
 		o.changed.add(r, c)
 		switch lost = true; {
-		case r.astray, c == timeColumn && is.mayHave(c):
+		case r.astray, timeColumns[c] && is.mayHave(c):
 			o.elsewhen.add(r, c)
 		case topicOf[c] == topicDate && is.mayHave(c):
 			o.redated.add(r, c)
@@ -60,7 +69,7 @@ func (o *occasions) doubted(rows int64, gone bool) suspects {
 	switch {
 	case !o.vouched && rows > o.rows: // a new table, that shares a few ids
 		return o.changed
-	case o.redated.id != nil && (gone || o.latestRedated > o.latestKept):
+	case o.redated.id != nil && (gone || o.latestRedated >= o.latestKept):
 		return o.redated
 	}
 	return o.elsewhen

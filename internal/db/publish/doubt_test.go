@@ -241,6 +241,7 @@ func TestAGeneralizedNameKeepsNoWordThatNothingVouchesFor(t *testing.T) {
 		// And it has Porifera, with a class under it, and Pagurus with nothing.
 		"PORIFERA SUNART": "PORIFERA", "Porifera iona": "Porifera", "Paguridae iona": "Paguridae", "Pagurus sunart": "Pagurus",
 		"Pagurus bernhardus": "Pagurus bernhardus", "Sunart sponge": "", "Iona sponge": "", "Sunart": "", "Sunart/2": "", "? Sunart": "?",
+		"Sunart Porifera": "", "Sunart porifera": "", "Sunart (Argyll)": "", "Sunart algae": "", "Sunart indet.": "", "SUNART SPONGES": "",
 		"Pecten maximus": "Pecten maximus", "Pecten sp.": "Pecten sp.", "Gadus": "Gadus", "Urophycis chuss (Walbaum, 1792)": "Urophycis chuss (Walbaum, 1792)",
 		// The record's other fields have these.
 		"Sterna hirundo longipennis": "Sterna hirundo longipennis", "Sterna hirundo Nordmann, 1835": "Sterna hirundo Nordmann, 1835",

@@ -71,6 +71,7 @@ var (
 	labelMark   = regexp.MustCompile(`^(?i:(spp?|agg|gr|indet|unid|juv|s\.\s?[ls]|n|nov|gen|nr)\.?|complex|group|hybrid|sensu|lato|stricto)$`)
 	hybridSign  = regexp.MustCompile(`^[xX×]$`)
 	latinGenus  = regexp.MustCompile(`(a|us|um|is|ys|es|as|os|ops|er|on|x|o|e)$`)
+	groupWord   = regexp.MustCompile(`(ae|es|zoa|poda|fauna|flora)$`) // as algae and sponges
 	higherTaxon = regexp.MustCompile(`(idae|inae|aceae|formes)$`)
 	subgenus    = regexp.MustCompile(`^(\(\p{Lu}\pL+\)|subg(en)?\. \pL+)( |$)`)
 	nameWord    = regexp.MustCompile(`^×?[\pL\pM]+(-[\pL\pM]+)?[.?]?$`)
@@ -101,7 +102,7 @@ func (c *nameCut) takes(before, word, rest string) bool {
 	bare, isSmall := plainLetters(strings.Trim(word, "×?")), !c.cased || word == strings.ToLower(word)
 	switch {
 	case len(c.name) == 0 && c.wary && !c.isKnown(bare) && !slices.Contains(c.stated, bare):
-		if !c.mayBeGenus(bare, after, rest) {
+		if !c.mayBeGenus(bare, rest) {
 			return false
 		}
 	case len(c.name) == 0:
@@ -128,14 +129,22 @@ func (c *nameCut) takes(before, word, rest string) bool {
 	return true
 }
 
-// mayBeGenus reports whether a first word that nothing vouches for has the ending of a name, or goes on as one does.
-func (c *nameCut) mayBeGenus(word, after, rest string) bool {
-	if after = strings.TrimRight(after, ",;:"); after == "" {
+// mayBeGenus reports whether a first word that nothing vouches for has the ending of a name and stands alone, or goes on as a
+// species does.
+func (c *nameCut) mayBeGenus(word, rest string) bool {
+	rest = strings.TrimSpace(rest[len(subgenus.FindString(rest)):])
+	after, more, _ := strings.Cut(rest, " ")
+	after = strings.TrimRight(after, ",;:")
+	next, isSmall := plainLetters(after), !c.cased || after == strings.ToLower(after)
+	switch {
+	case after == "sp." || after == "spp.", c.isCited(rest), c.isCited(more), slices.Contains(c.stated, next), c.isKnown(word + " " + next):
+		return true
+	case after == "" || nameMark.MatchString(after):
 		return latinGenus.MatchString(word)
+	case latinGenus.MatchString(word):
+		return looksLatin(next) || next == word
 	}
-	next := plainLetters(after)
-	return looksLatin(next) || next == word || slices.Contains(c.stated, next) || c.isKnown(word+" "+next) ||
-		nameMark.MatchString(after) || subgenus.MatchString(rest) || c.isCited(rest) || c.isCited(strings.TrimSpace(rest[len(after):]))
+	return isSmall && (looksLatin(next) || next == word) && !c.isKnown(next) && !groupWord.MatchString(next)
 }
 
 // plainName returns the start of a text that is a scientific name, without a subgenus that nothing vouches for.
