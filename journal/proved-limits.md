@@ -91,7 +91,7 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
 - **`--event` misses records that folder version 5 or earlier imported,** by the events above their parent. It warns wherever another
   record shows the link, and if it finds nothing. Import them again.
   [Why](bugs/event-misses-older-imports.md#what-no-rule-can-tell). `TestKnownBugAHigherEventMissesOlderImports`
-- **A long particle between a genus and its author passes for an epithet,** so `--taxon "Lanice ould Ahmed, 2003"` finds nothing, with a hint on the
+- **A long particle that no list has passes for an epithet after a genus,** so `--taxon "Lanice wuld Ahmed, 2003"` finds nothing, with a hint on the
   command line. Leave the author out. [Why](testing-from-outside.md#what-is-left-of-them). `TestKnownBugALongParticleAfterAGenusPassesForAnEpithet`
 - **A generalized record is published under its genus if the classification has other species of that, and lacks its own.** `Larus marinus` and
   `Larus iona` have one form, and nothing vouches for either. A genus is still true, and a place can't be taken back. Add the species, or set
@@ -99,6 +99,18 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
 - **A little-known higher name passes for a genus if nothing shows its rank,** as with Scolecida. `--taxon` then finds only the records
   that name it, with a warning. Import a classification that has it. [Why](whole-taxa.md#what-is-left).
   `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus`
+
+### What a boat at sea doesn't hold
+In each, two atlases give the boat the same data and have different answers, so the search exits 3.
+
+- **A search by taxon in a kept area can't place a name that is first recorded at sea,** if the classification is too large to be
+  kept unasked. Run `taxa keep` before you sail.
+  [Why](bugs/new-name-ends-a-search-by-taxon.md#still-open). `TestKnownBugANewNameEndsASearchByTaxonInAKeptArea`
+- **A boat that keeps only a filter's matches can't search for a new genus, an oddly numbered new event, or an inner name that is
+  far more common elsewhere.** Keep an area. [Why](bugs/search-within-kept-one-fails.md#still-open).
+  `TestKnownBugAHaulOutsideItsCruisesNumberingIsNotFoundAtSea`
+- **A pending delete of a corrected row by folder version 8 ends the kept queries that match it.** Sync before you upgrade.
+  [Why](bugs/upgrade-at-sea-ends-kept-queries.md). `TestKnownBugAnOldDeleteEndsKeptQueriesAtSea`
 
 ## Chosen behaviour
 These are the rarer cases, and the finer points of those in the manual.

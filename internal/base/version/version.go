@@ -6,9 +6,9 @@
 // CHANGELOG.md has the upgrade steps, and package migrate what earlier folders lack.
 //
 //	2027-01-10  folder 12    Receipts have the packs' sizes. Witnesses note whose word they lack. The atlas key may vouch.
-//	2027-01-10  protocol 15  A box selects the leaves of its margin too. Parcels come in any order.
-//	2027-01-10  shore 15     Stations tell each other how busy they are, and send rows in another form.
-//	2027-01-10  socket 15    A publisher reads the public atlas. Writes say what they could not check.
+//	2027-01-10  protocol 16  A box selects the leaves of its margin too, and a species those of every spelling. Parcels come in any order.
+//	2027-01-10  shore 16     Stations tell each other how busy they are, and send rows in another form.
+//	2027-01-10  socket 16    A revert can be previewed. A history is streamed.
 package version
 
 import (
@@ -20,14 +20,14 @@ const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
 	Folder = 12
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 15
+	Protocol = 16
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older
-	// ones would give wrong answers: those before protocol 15 would select other leaves for a box.
-	OldestProtocol = 15
+	// ones would give wrong answers: those before protocol 16 would select other leaves for a species.
+	OldestProtocol = 16
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 15
+	Shore = 16
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 15
+	Socket = 16
 )
 
 // build is set by the linker; see the Makefile.

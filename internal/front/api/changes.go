@@ -146,9 +146,11 @@ func (s *server) history(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	stale := s.stale(r, "root")
-	h, err := s.db.History(r.Context(), id, root)
-	return out.perhapsPartial(r, withStale(map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, stale), err)
+	more := withStale(map[string]any{}, s.stale(r, "root"))
+	return out.linesWith(r, "changes", more, nil, func(w io.Writer) (err error) {
+		more["truncated"], err = s.db.WriteHistory(r.Context(), id, root, w)
+		return err
+	})
 }
 
 // anyClient is the user to whom conflicts are listed. The server can't tell its clients apart.
@@ -245,7 +247,9 @@ func (s *server) tag(out *reply, r *http.Request) error {
 
 func (s *server) members(out *reply, r *http.Request) error {
 	members, err := s.db.Members(r.Context())
-	return out.perhapsPartial(r, map[string]any{"members": list(members), "has_token": s.Token != ""}, err)
+	answer := map[string]any{"members": list(members), "has_token": s.Token != ""}
+	out.addUnjudged(answer, tidewater.UnjudgedCalls(members))
+	return out.perhapsPartial(r, answer, err)
 }
 
 // Without a token any program on the computer may call the API. That must not lend it the atlas key.

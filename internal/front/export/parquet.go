@@ -1,10 +1,12 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/paulmach/orb"
@@ -14,22 +16,42 @@ import (
 	"tidewater/internal/front/object"
 	"tidewater/internal/front/rawtable"
 	"tidewater/internal/front/terms"
+	"tidewater/internal/model/index"
+	"tidewater/internal/model/record"
 )
 
-// rowGroupBytes bounds the records that the Parquet writer holds at once.
-const rowGroupBytes = 64 << 20
+const (
+	// rowGroupBytes bounds the records that the Parquet writer holds at once.
+	rowGroupBytes = 64 << 20
+	// rowGroupCopies allows for each page's least and greatest value, which it keeps whole until the group ends.
+	rowGroupCopies = 4
+	// handedBytes is about the most that it is handed at once, which it copies several times.
+	handedBytes = 1 << 20
+	// pagesBytes is what the columns' unfinished pages share.
+	pagesBytes = 16 << 20
+	// columnBytes is about what it takes for each column besides.
+	columnBytes = 32 << 10
+)
 
 // writeGeoParquet writes GeoParquet 1.1 (https://geoparquet.org/releases/v1.1.0/):
 // one typed column a field, and a WKB point in the default CRS, which is WGS 84.
-func (a *Answer) writeGeoParquet(w io.Writer, withRoot bool) error {
+func (a *Answer) writeGeoParquet(w io.Writer, l Layout) error {
 	columns, shapes, err := a.columns()
 	if err != nil {
 		return err
-	} else if len(columns) > rawtable.MaxColumns { // the writer takes some 18 kB for each
+	} else if len(columns) > rawtable.MaxColumns {
 		return op.BadInput("the records have %d different fields, and GeoParquet may have %d; choose some with --fields, or another format",
 			len(columns), rawtable.MaxColumns)
 	}
-	if withRoot {
+	if slices.ContainsFunc(columns, func(name string) bool { return shapes[name]&hasDigits != 0 && columnType(shapes[name]) == hasDecimal }) {
+		columns = append(columns, terms.DigitsColumn)
+	}
+	if l.Room != nil {
+		if err := l.Room(rowGroupCopies*min(a.lines.Size, rowGroupBytes) + columnBytes*int64(len(columns))); err != nil {
+			return err
+		}
+	}
+	if l.RootColumn {
 		columns = append(columns, terms.RootColumn)
 	}
 	geometry := "geometry"
@@ -52,8 +74,10 @@ func (a *Answer) writeGeoParquet(w io.Writer, withRoot bool) error {
 	}
 	geo := `{"version":"1.1.0","primary_column":` + object.Quoted(geometry) +
 		`,"columns":{` + object.Quoted(geometry) + `:{"encoding":"WKB","geometry_types":["Point"]}}}`
-	out := parquet.NewWriter(w,
+	page := min(pagesBytes/len(nodes), parquet.DefaultPageBufferSize)
+	out := parquet.NewWriter(w, parquet.PageBufferSize(page), parquet.ColumnPageBuffers(parquet.NewChunkBufferPool(min(page, 32<<10))),
 		parquet.NewSchema("occurrence", orderedGroup{nodes, append(slices.Clone(columns), geometry)}),
+		parquet.DataPageStatistics(false), // which repeat long values whole; the column index has them
 		parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1),
 		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain), // which every reader knows
 		parquet.KeyValueMetadata("geo", geo), parquet.KeyValueMetadata(terms.CitationKey, a.citation(mixed...)))
@@ -70,18 +94,23 @@ type rowGroupWriter interface {
 
 // writeParquetRows hands over some rows at a time, as the writer's cost is mostly for each call and column.
 func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) error {
-	rows, n, held := make([]parquet.Row, 32), 0, 0
+	rows, n, held, handed := make([]parquet.Row, 32), 0, 0, 0
 	root := object.Quoted(a.Root)
 	write := func() error {
 		_, err := out.WriteRows(rows[:n])
-		n = 0
+		n, handed = 0, held
 		return err
 	}
 	err := a.Objects(func(o object.Object) error {
 		row := rows[n][:0]
+		var digits []string
 		for i, value := range g.values(o) {
 			if g.columns[i] == terms.RootColumn {
 				value = root
+			} else if types[i] == hasDecimal && losesDigits(value) {
+				digits = append(digits, object.Quoted(g.columns[i])+":"+value)
+			} else if g.columns[i] == terms.DigitsColumn && digits != nil { // it follows all fields
+				value = object.Quoted("{" + strings.Join(digits, ",") + "}")
 			}
 			row = appendCell(row, parquetValue(value, types[i]))
 			held += len(value) + 1
@@ -90,7 +119,7 @@ func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) er
 		if n++; held >= rowGroupBytes {
 			held = 0
 			return cmp.Or(write(), out.Flush())
-		} else if n == len(rows) {
+		} else if n == len(rows) || held-handed >= handedBytes {
 			return write()
 		}
 		return nil
@@ -98,9 +127,21 @@ func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) er
 	return cmp.Or(err, write())
 }
 
+// losesDigits reports whether a number would come back from a double as another.
+func losesDigits(number string) bool {
+	const surelyKept = 15
+	if len(number) <= surelyKept && !strings.ContainsAny(number, "eE") {
+		return false
+	}
+	f, _ := strconv.ParseFloat(number, 64)
+	value := func(text string) []byte { return index.AppendValue(nil, record.Text{Bytes: []byte(text)}) }
+	shortest := object.Float(f, 64)
+	return shortest != number && !bytes.Equal(value(shortest), value(number))
+}
+
 // columnType picks the one type that holds all of a column's values.
 func columnType(s shape) shape {
-	switch {
+	switch s &^= hasFormula | hasDigits; {
 	case s&hasOther != 0:
 		return hasOther
 	case s == hasInteger || s == hasBool:
@@ -169,7 +210,7 @@ type orderedGroup struct {
 
 func (g orderedGroup) Fields() []parquet.Field {
 	fields := g.Group.Fields()
-	index := newGrid(g.order).index
-	slices.SortFunc(fields, func(a, b parquet.Field) int { return cmp.Compare(index[a.Name()], index[b.Name()]) })
+	places := newGrid(g.order).index
+	slices.SortFunc(fields, func(a, b parquet.Field) int { return cmp.Compare(places[a.Name()], places[b.Name()]) })
 	return fields
 }
