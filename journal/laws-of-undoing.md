@@ -61,6 +61,9 @@ needless conflict over the record's deletion. Most of "whole" undo a row from un
 earlier row had is then in none of the three states that an undo reads, and the field is left empty, and listed. To leave the patch's value instead would be wrong
 wherever that row lacks the field, and nothing tells the two apart. The first undo would have to put the value behind the patch.
 
+In a record whose row is undone, and so has a conflict over its deletion, a trace would count, so two undos that are made apart leave none.
+That takes only four commands.
+
 A sheet's undone rival is another: what the sheet had spared waits behind it, where it should be in conflict with it. Only the sheet's commit says what it spared.
 
 ## The model's excuse stays
