@@ -1007,6 +1007,9 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `a-redo-leaves-out-a-put` | An undo and its redo lose a put, or a side of a conflict | the laws of undoing | [Fixed](bugs/a-redo-leaves-out-a-put.md) |
 | `flawed-position-publishes-the-haul` | A protected record's haul is published exact if its position has a flaw | clients and connectors | [Fixed](bugs/a-flawed-position-publishes-the-haul.md) |
 | `a-place-stays-after-a-higher-taxon` | A generalized name keeps a place after a higher taxon, or as its first word | clients and connectors | [Fixed](bugs/a-place-stays-after-a-higher-taxon.md) |
+| `two-undos-empty-a-field` | Undoing two concurrent edits leaves their field empty | the laws of undoing | [Open in part](bugs/two-undos-empty-a-field.md) |
+| `a-rolling-log-still-loses-a-row` | A rolling log loses its oldest row once the new day has begun | trial of the last fixes | [Fixed](bugs/a-later-row-takes-a-gone-rows-id.md) |
+| `a-place-stays-before-a-taxon` | A generalized name keeps a place before a taxon | trial of the last fixes | [Fixed](bugs/a-place-stays-after-a-higher-taxon.md) |
 | `a-history-fills-its-asker` | A `history` of some hundreds of MB takes the peer that asks for it past 700 MiB | limits | [Fixed](bugs/history-of-a-large-record-exhausts-a-station.md#the-asker) |
 | `swap-between-roots-ends-exports` | After a swap between boats on different roots, a kept area can't be exported | links | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
 | `another-laptops-journal-hides-a-commit` | A synced drive that keeps one laptop's packs and the other's journal leaves a saved record out of the head | orders of work on a synced drive | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md#after-both-have-collected) |
