@@ -1035,3 +1035,6 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `export-at-sea-waits` | At sea, an export with origins waits out its timeout | trial of the fixes to answers | [Fixed](bugs/export-at-sea-waits.md) |
 | `namesakes-without-positions-are-refused` | Two sites with a quadrat 1 and no positions are refused as one split event | trial of the fixes to answers | [Fixed](bugs/moved-haul-is-found-in-part.md) |
 | `a-summary-of-lists-is-no-json` | A list with an accent after an escape gives a line of `summary` that is no JSON | trial of the fixes to answers | [Fixed](bugs/one-name-in-many-spellings.md) |
+| `synced-drive-drops-a-record-after-a-third-members-commit` | A synced drive takes a laptop's records out of its head if another member committed between the two laptops' syncs | trial of the fixes | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md#with-a-third-members-commit-in-between) |
+| `a-swap-of-one-commit-rereads-all-pending-edits` | Between two roots, each swap reads all pending edits, and can time out | trial of the fixes | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
+| `a-paused-neighbour-still-hides-the-others` | After an outage, a paused neighbour hides the others again | trial of the fixes | [Fixed](bugs/paused-neighbour-hides-the-others.md) |

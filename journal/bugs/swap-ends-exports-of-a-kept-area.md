@@ -12,6 +12,8 @@ until then. Only carrying the commit would have hidden all its writer's later wo
 export still exits 3.
 
 The notes first went only with the records' prior states, which need both boats to stand on one root. They now go with
-every swap and file. That costs the sender a reading of its pending edits.
+every swap and file. At first the sender looked up all its pending edits for that, and a trial found that a swap of one put then
+took 5 s beside 200,000 others, and could time out. It now looks up only the records that the parcel's own commits patch, and at most 4,096.
+A larger correction between two roots can still bring a data set into a kept area without its credit.
 
 **Tests.** `TestASwapBringsTheCreditsOfARecordThatItMovesIntoAKeptArea`, `TestASwapBetweenTwoRootsBringsTheCreditsOfAMovedRecord`.

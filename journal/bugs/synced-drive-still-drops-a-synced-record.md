@@ -19,4 +19,15 @@ head's bases, so none was, and nothing proved that one base holds the other.
 **Fix.** All the strays' runs that a base of either head has are listed, by the function that did so for a station. The 120
 orders then passed, and so did 400 random ones with the drive choosing for each kind of file.
 
-**Tests.** `TestSyncedDrive_KeepsWhatOneCopyHasSettledOfACommonCommit`, `TestSyncedDrive_LeavesOutNoRecordOfEitherCopy`.
+## With a third member's commit in between
+**Found by** a trial of that fix. Both laptops had synced, and another member had committed between their calls. The later laptop's head
+went back to the earlier root, without its own two records, and with exit 0.
+
+**Cause.** Neither has that commit, so only the seals' summaries prove that one root holds the other. The stray's were not read, and a
+join that failed was passed over in silence.
+
+**Fix.** A stray's summaries are taken in first. If a head still can't be joined, its bases are added to this one's unproved. Reads then exit 3
+until the next sync, and commits go on.
+
+**Tests.** `TestSyncedDrive_LeavesOutNoRecordAfterAThirdMembersCommit`,
+`TestSyncedDrive_KeepsWhatOneCopyHasSettledOfACommonCommit`, `TestSyncedDrive_LeavesOutNoRecordOfEitherCopy`.

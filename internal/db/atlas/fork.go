@@ -80,7 +80,10 @@ func (f *fork) read(stray chunk.Stray) error {
 		err = errors.New("it is damaged")
 	}
 	err = cmp.Or(err, f.readJournal(c.Entries), f.readHead(c.Copy), f.readHead(c.Notes[head.StateKey]))
+	var summaries chunk.Batch // they prove that one copy's root holds the other's, though the commits between are ashore
+	defer func() { _ = f.db.store.Apply(&summaries) }()
 	for key, value := range c.Notes {
+		f.db.Ancestry().Summaries.TakeNote(&summaries, key, value)
 		if run, ok := history.ListedRun(key, value); ok {
 			f.runs = append(f.runs, run)
 		} else if strings.HasPrefix(key, roots.TagPrefix) && roots.RootOfTag(value) != roots.RootOfTag(c.Shared[key]) ||
@@ -147,6 +150,9 @@ func (f *fork) takeOn(ctx context.Context) error {
 	if err := f.listSettled(ctx, db.Head().Bases...); err != nil && db.cfg.Ashore {
 		return err
 	}
+	if bases := db.Head().Bases; len(bases) > 1 { // one may now be proved to hold the other
+		_ = f.joinHeads(ctx, history.Settled(bases[0]))
+	}
 	f.advance(ctx)
 	base, err := db.Base(ctx, history.Version{Bases: db.Head().Bases})
 	if err != nil {
@@ -161,7 +167,7 @@ func (f *fork) takeOn(ctx context.Context) error {
 			runs, tips = append(runs, history.RunsOf(parts)...), append(tips, tip)
 		}
 	}
-	return cmp.Or(db.adopt(ctx, history.Distinct(runs), tips...), f.joinHeads(ctx), missed)
+	return cmp.Or(db.adopt(ctx, history.Distinct(runs), tips...), f.joinHeads(ctx, f.heads...), missed)
 }
 
 // roots returns the bases of the other copy's heads.
@@ -182,7 +188,7 @@ func (f *fork) advance(ctx context.Context) {
 
 // joinHeads adds to a boat's head what the other copy's had, even if not all can then be read at sea. This machine may
 // be the one that wrote it, and a read must rather fail than leave that out. Another branch of a writer stays carried.
-func (f *fork) joinHeads(ctx context.Context) error {
+func (f *fork) joinHeads(ctx context.Context, heads ...history.Version) error {
 	if f.db.cfg.Ashore {
 		return nil
 	}
@@ -192,8 +198,10 @@ func (f *fork) joinHeads(ctx context.Context) error {
 	}
 	defer unlock()
 	return f.db.Commits.UpdateLocked(ctx, func(ctx context.Context, tx *head.Tx) error {
-		for _, v := range f.heads {
-			_ = tx.Join(ctx, v) // which leaves the head as it is, unless it is proved to hold both
+		for _, v := range heads {
+			if tx.Join(ctx, v) != nil { // which leaves the head as it is, unless it is proved to hold both
+				tx.Next.Head = history.Union(tx.Next.Head, history.Version{Bases: f.unproved(ctx, tx.Next.Head, v)})
+			}
 		}
 		for _, h := range tx.Next.Head.Bases {
 			if _, listed, _ := f.db.Names.Get(h); !listed {
@@ -202,6 +210,14 @@ func (f *fork) joinHeads(ctx context.Context) error {
 		}
 		tx.Next.Carried = f.db.Commits.Outermost(tx.Next.Head, tx.Next.Carried)
 		return nil
+	})
+}
+
+// unproved returns the bases of v that no base of head is proved to hold. With those, reads fail until a station has joined them.
+func (f *fork) unproved(ctx context.Context, head, v history.Version) []chunk.Hash {
+	return slices.DeleteFunc(slices.Clone(v.Bases), func(h chunk.Hash) bool {
+		roots, err := f.db.Ancestry().MaximalRoots(ctx, append(slices.Clip(head.Bases), h))
+		return !f.db.store.Has(h) || err == nil && !slices.ContainsFunc(roots, func(r history.Root) bool { return r.Hash == h })
 	})
 }
 

@@ -63,37 +63,55 @@ func (db *DB) Pack(ctx context.Context, theirs head.Holdings, send func(chunk.Ch
 		return parcel, nil
 	}
 	if !slices.Equal(ours.Head.Bases, theirs.Head.Bases) {
-		_ = db.packPriors(core.Offline(ctx), ours.Head, &parcel, nil) // the commits go without their credits
+		parcel.Credits = db.creditsOfPatched(core.Offline(ctx), ours.Head, parcel.Runs)
 		return parcel, nil
 	}
-	err = db.packPriors(ctx, ours.Head, &parcel, func(v *view.View, places prolly.Keys) error {
-		list, err := db.Views.PutPins(places)
-		parcel.Pins = append(parcel.Pins, list.Hash)
-		return errors.Join(err, once(list), db.Views.WalkHeld(ctx, v.Base, index.Selection{Keys: places}, node))
-	})
-	return parcel, err
-}
-
-// packPriors gives a parcel the credits of the records under a version's pending edits. It passes their places to send,
-// unless that is nil.
-func (db *DB) packPriors(ctx context.Context, version history.Version, parcel *head.Parcel, send func(*view.View, prolly.Keys) error) error {
-	v, err := db.Views.Open(ctx, version)
+	v, err := db.Views.Open(ctx, ours.Head)
 	if err != nil {
-		return err
+		return parcel, err
 	}
 	defer v.Close()
 	tally := credit.Tally{}
 	err = v.EachPrior(op.WithTimeout(ctx, core.SeaTimeout), func(places prolly.Keys) error {
-		if tallyEdited(core.Offline(ctx), v, places, tally); send == nil {
-			return nil
-		}
-		return send(v, places)
+		tallyEdited(core.Offline(ctx), v, places, tally)
+		list, err := db.Views.PutPins(places)
+		parcel.Pins = append(parcel.Pins, list.Hash)
+		return errors.Join(err, once(list), db.Views.WalkHeld(ctx, v.Base, index.Selection{Keys: places}, node))
 	})
 	parcel.Credits = credit.Finder{Reader: db.reader, FindRuns: db.Commits.FindRuns}.Hearsay(core.Offline(ctx), tally)
 	if errors.Is(err, op.ErrUnreachable) {
-		return nil // the other boat can still carry what it can't read
+		return parcel, nil // the other boat can still carry what it can't read
 	}
-	return err
+	return parcel, err
+}
+
+// mostCredited bounds the records whose credits a parcel looks up by itself, as the other boat hears nothing meanwhile.
+const mostCredited = 4096
+
+// creditsOfPatched returns the credits of the records that some of head's runs edit in part, as far as they are aboard.
+func (db *DB) creditsOfPatched(ctx context.Context, head history.Version, runs []history.Info) []credit.Hearsay {
+	var keys prolly.Keys
+	for _, run := range runs {
+		_, _ = db.ReadRun(ctx, run, func(_ record.Dot, e record.Edit) error { // the commits go without them
+			if len(keys) == mostCredited {
+				return view.Stop
+			} else if view.ReadsBase(e) {
+				keys = append(keys, index.DocKey(nil, e.ID))
+			}
+			return nil
+		})
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	v, err := db.Views.Open(ctx, head)
+	if err != nil {
+		return nil
+	}
+	defer v.Close()
+	tally := credit.Tally{}
+	tallyEdited(ctx, v, keys, tally)
+	return credit.Finder{Reader: db.reader, FindRuns: db.Commits.FindRuns}.Hearsay(ctx, tally)
 }
 
 // tallyEdited adds the records that lie at some places of a view's base, as its pending edits leave them.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 	"sync"
 
 	"tidewater/internal/store/chunk"
@@ -101,6 +102,16 @@ func (ps *AncestrySummaries) Inherit(root, base chunk.Hash) {
 func (ps *AncestrySummaries) Save(b *chunk.Batch, root chunk.Hash) {
 	if p := ps.Of(root); len(p.Holds) > 0 {
 		b.Set(ancestrySummaryPrefix+root.String(), Marshal(p))
+	}
+}
+
+// TakeNote takes in a note of another copy of this peer's folder, if that is a summary, and has b keep it.
+func (ps *AncestrySummaries) TakeNote(b *chunk.Batch, key string, note []byte) {
+	name, isSummary := strings.CutPrefix(key, ancestrySummaryPrefix)
+	var told AncestrySummary
+	if root, err := chunk.ParseHash(name); isSummary && err == nil && Unmarshal(note, &told) == nil {
+		ps.Add(root, told)
+		ps.Save(b, root)
 	}
 }
 

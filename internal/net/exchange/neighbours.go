@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -13,27 +14,27 @@ import (
 // An Asker puts a boat's request to one peer, and reports whether it is done.
 type Asker func(ctx context.Context, to link.Target, station bool) (done bool, err error)
 
-// mostDoublings bounds a neighbour's time, at over a minute.
+// mostDoublings bounds a neighbour's time under a long timeout, at over a minute.
 const mostDoublings = 6
 
 // askNeighbours asks boats in turn, until one has answered. One that sends nothing for a while is passed over. It is then
-// asked after the others and has twice as long, so a slow one still gets through.
+// asked after the others and has twice as long, up to a quarter of the timeout, so a slow one still gets through.
 func (x *Exchange) askNeighbours(ctx context.Context, boats []link.Target, ask Asker) bool {
 	boats = slices.SortedStableFunc(slices.Values(boats), func(a, b link.Target) int { return x.passedOver(a.ID) - x.passedOver(b.ID) })
 	return slices.ContainsFunc(boats, func(boat link.Target) bool {
 		times, asking := x.passedOver(boat.ID), ctx
 		if len(boats) > 1 {
 			var stop func()
-			asking, stop = x.whileSending(ctx, boat.ID, op.Share(ctx, custodianStall)<<times)
+			asking, stop = x.whileSending(ctx, boat.ID, min(custodianStall<<times, cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)/4))
 			defer stop()
 		}
 		done, err := ask(asking, boat, false)
-		if done = done && err == nil; done {
-			x.silent.Delete(boat.ID)
-		} else if context.Cause(asking) == errStalled {
+		if context.Cause(asking) == errStalled {
 			x.silent.Store(boat.ID, min(times+1, mostDoublings))
+		} else if ctx.Err() == nil {
+			x.silent.Delete(boat.ID)
 		}
-		return done
+		return done && err == nil
 	})
 }
 

@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	. "tidewater"
+	"tidewater/internal/db/core"
 	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 	"tidewater/test/knownbug"
@@ -441,6 +443,47 @@ func TestSyncedDrive_LeavesOutNoRecordOfEitherCopy(t *testing.T) {
 					}
 				})
 			}
+		}
+	}
+}
+
+// Neither laptop has the commit that lies between their two roots. Without the seals' word on those, a read may only fail.
+func TestSyncedDrive_LeavesOutNoRecordAfterAThirdMembersCommit(t *testing.T) {
+	for name, keeps := range map[string]func(string) bool{
+		"the earlier's files": always,
+		"the later's files":   func(string) bool { return false },
+		"the later's journal": func(name string) bool { return !strings.HasPrefix(name, "commits.") },
+	} {
+		for _, proved := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, "/", proved), func(t *testing.T) {
+				t.Parallel()
+				f := NewFleet(t, 1, 4)
+				boat, all := f.Join("boat"), Query{Filter: Filter{IDFrom: "r"}}
+				Must(boat.Keep(Patient, all.Filter))
+				boat.MustCommit(Put(1))
+				work := func(n int) {
+					settled := f.Stations[0]
+					settled.MustCommit(Put(n))
+					settled.MustSync()
+					boat.MustCommit(Put(n + 1))
+					boat.MustSync()
+					if boat.MustCommit(Put(n + 2)); !proved {
+						var b chunk.Batch
+						Check(t, boat.Core().Store.ScanMeta("pedigree/", func(key string, _ []byte) error { b.Delete(key); return nil }))
+						Check(t, boat.Core().Store.Apply(&b))
+					}
+				}
+				useOnTwoMachines(boat, func() { work(2) }, func() { work(5); f.CutOff(true) }, keeps, conflicted)
+				got, err := boat.Ask(core.Offline(Patient), all)
+				if refused := !proved && errors.Is(err, ErrUnreachable); !refused && (len(got) != 7 || err != nil) {
+					t.Errorf("the kept query has %d records, with the error %v", len(got), err)
+				}
+				boat.MustCommit(Put(8))
+				f.CutOff(false)
+				if boat.MustSync(); len(boat.All("")) != 8 {
+					t.Errorf("in port there are %d records", len(boat.All("")))
+				}
+			})
 		}
 	}
 }

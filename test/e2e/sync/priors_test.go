@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	. "tidewater"
+	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
 )
 
@@ -178,6 +179,11 @@ func TestASwapBetweenTwoRootsBringsTheCreditsOfAMovedRecord(t *testing.T) {
 	f.CutOff(true)
 	other.MustCommit(`{"op":"patch","id":"skate","set":{"decimalLatitude":20,"decimalLongitude":20}}`)
 	boat.SyncWith(other.MustServe(ServeOptions{ManualSync: true}).Addr())
+	other.MustCommit(Put(2))
+	next := Must(other.Core().DB.Pack(Patient, boat.Core().DB.Commits.Holdings(), func(chunk.Chunk) error { return nil }))
+	if len(next.Runs) != 1 || len(next.Credits) > 0 {
+		t.Errorf("the next swap has %d runs, and looks up %d credits again", len(next.Runs), len(next.Credits))
+	}
 	Check(t, other.Close())
 	got := Must(boat.Query(Hasty, Query{Filter: area, Credits: true}, io.Discard)).Credits
 	if got.Incomplete || len(got.Datasets) != 1 || got.Datasets[0].Title != "Skates" {
