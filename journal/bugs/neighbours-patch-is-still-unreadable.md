@@ -6,6 +6,7 @@
 
 **Cause.** Not traced. The reader probably wants the patched record's leaf by id, and the neighbour has only index leaves: it works if the neighbour also keeps that range of ids.
 
-**Open.** No fix was tried.
+**Open.** No fix was built. `Reader.find` knows only this peer's own places of a record, so the neighbour would have to be asked
+for its places, which are only hints and need no trust. That takes a new message, and a wait that a read in port must not pay.
 
 **Test.** `TestKnownBugANeighboursPatchOnANewerRootCannotBeReadAtSea`.

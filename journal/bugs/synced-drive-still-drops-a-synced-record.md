@@ -27,7 +27,7 @@ went back to the earlier root, without its own two records, and with exit 0.
 join that failed was passed over in silence.
 
 **Fix.** A stray's summaries are taken in first. If a head still can't be joined, its bases are added to this one's unproved. Reads then exit 3
-until the next sync, and commits go on.
+until the next sync, and commits go on. That is how the trial's own case ends, as its later root had a seal with no summary.
 
 **Tests.** `TestSyncedDrive_LeavesOutNoRecordAfterAThirdMembersCommit`,
 `TestSyncedDrive_KeepsWhatOneCopyHasSettledOfACommonCommit`, `TestSyncedDrive_LeavesOutNoRecordOfEitherCopy`.

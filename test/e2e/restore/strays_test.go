@@ -461,12 +461,15 @@ func TestSyncedDrive_LeavesOutNoRecordAfterAThirdMembersCommit(t *testing.T) {
 				boat, all := f.Join("boat"), Query{Filter: Filter{IDFrom: "r"}}
 				Must(boat.Keep(Patient, all.Filter))
 				boat.MustCommit(Put(1))
+				mayRefuse := !proved
 				work := func(n int) {
 					settled := f.Stations[0]
 					settled.MustCommit(Put(n))
 					settled.MustSync()
 					boat.MustCommit(Put(n + 1))
 					boat.MustSync()
+					db := boat.Core().DB
+					mayRefuse = mayRefuse || len(db.Ancestry().Summaries.Of(db.Head().Bases[0]).Holds) == 0 // not every seal has one
 					if boat.MustCommit(Put(n + 2)); !proved {
 						var b chunk.Batch
 						Check(t, boat.Core().Store.ScanMeta("pedigree/", func(key string, _ []byte) error { b.Delete(key); return nil }))
@@ -475,7 +478,7 @@ func TestSyncedDrive_LeavesOutNoRecordAfterAThirdMembersCommit(t *testing.T) {
 				}
 				useOnTwoMachines(boat, func() { work(2) }, func() { work(5); f.CutOff(true) }, keeps, conflicted)
 				got, err := boat.Ask(core.Offline(Patient), all)
-				if refused := !proved && errors.Is(err, ErrUnreachable); !refused && (len(got) != 7 || err != nil) {
+				if refused := mayRefuse && errors.Is(err, ErrUnreachable); !refused && (len(got) != 7 || err != nil) {
 					t.Errorf("the kept query has %d records, with the error %v", len(got), err)
 				}
 				boat.MustCommit(Put(8))
