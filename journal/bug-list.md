@@ -1038,3 +1038,5 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `synced-drive-drops-a-record-after-a-third-members-commit` | A synced drive takes a laptop's records out of its head if another member committed between the two laptops' syncs | trial of the fixes | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md#with-a-third-members-commit-in-between) |
 | `a-swap-of-one-commit-rereads-all-pending-edits` | Between two roots, each swap reads all pending edits, and can time out | trial of the fixes | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
 | `a-paused-neighbour-still-hides-the-others` | After an outage, a paused neighbour hides the others again | trial of the fixes | [Fixed](bugs/paused-neighbour-hides-the-others.md) |
+| `a-neighbour-that-once-hung-is-never-passed-over` | A neighbour that hung during a handshake gets the whole timeout from then on | trial of the fixes | [Fixed](bugs/paused-neighbour-hides-the-others.md) |
+| `quick-sync-fails-after-a-synced-drive` | The first `sync --quick` after a synced drive has run exits 3 | trial of the fixes | [Fixed](bugs/synced-drive-ends-a-kept-area-at-sea.md) |

@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"tidewater/internal/base/op"
@@ -65,6 +66,11 @@ func (p *Peer) fetchKeptCredits(ctx context.Context) error {
 		lacking = p.DB.Keeper.CompleteKept(ctx)
 	}
 	mark, unread := p.DB.Keeper.EachKeptSince(ctx, since, head.Version, tally.Add)
+	// Another copy of the folder may have brought pending edits without the records under them.
+	if errors.Is(unread, op.ErrUnreachable) && p.DB.Views.CheckPriorsAreCheap(ctx, head.Version) == nil &&
+		p.DB.Views.FetchPriors(ctx, head.Version) == nil {
+		mark, unread = p.DB.Keeper.EachKeptSince(ctx, since, head.Version, tally.Add)
+	}
 	ctx, finder := p.CreditFinder(ctx, head.Version)
 	finder.Piecemeal = p.Node.Limited() || p.Node.Lag() > 0
 	var b chunk.Batch

@@ -15,5 +15,6 @@ each node would come several times.
 begin its answer is asked twice.
 
 The doubling first had no such bound. A trial found that one outage of the Wi-Fi then left a paused neighbour the whole timeout again.
+So did a round trip that had been measured while the neighbour hung, which now counts within the same bound.
 
 **Tests.** `TestNeighboursCommit_IsReadPastASilentNeighbour`, `TestANeighbourThatWasOftenSilentStillLeavesOthersTheirTurn`.

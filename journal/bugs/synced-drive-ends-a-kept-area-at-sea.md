@@ -12,4 +12,6 @@ with the pending edit's id, outside the area. The laptops hold the same leaves o
 every commit between the two roots is aboard, as in the test, could the leaves be built. That is not so once anyone else has
 synced, and was not built.
 
-**Test.** `TestKnownBugASyncedDriveCanEndAKeptAreaAtSea`.
+**In port,** a first `sync --quick` failed as well, as the root stayed and nothing fetched those leaves. A sync that can't read what is kept now does, if they are few.
+
+**Tests.** `TestSyncedDrive_AQuickSyncMendsAKeptArea`, `TestKnownBugASyncedDriveCanEndAKeptAreaAtSea`.

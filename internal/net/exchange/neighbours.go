@@ -25,7 +25,8 @@ func (x *Exchange) askNeighbours(ctx context.Context, boats []link.Target, ask A
 		times, asking := x.passedOver(boat.ID), ctx
 		if len(boats) > 1 {
 			var stop func()
-			asking, stop = x.whileSending(ctx, boat.ID, min(custodianStall<<times, cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)/4))
+			limit := min(custodianStall<<times+2*x.rtt(boat.ID), cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)/4)
+			asking, stop = x.whileSending(ctx, boat.ID, limit)
 			defer stop()
 		}
 		done, err := ask(asking, boat, false)
@@ -44,8 +45,8 @@ func (x *Exchange) passedOver(boat member.ID) int {
 	return times
 }
 
-// whileSending returns a context that ends with errStalled once a boat has sent no more than pings for so long, beyond
-// its round trips. stop ends only the watch, as a slow walk may go on.
+// whileSending returns a context that ends with errStalled once a boat has sent no more than pings for so long.
+// stop ends only the watch, as a slow walk may go on.
 func (x *Exchange) whileSending(ctx context.Context, boat member.ID, limit time.Duration) (_ context.Context, stop func()) {
 	const tick = 250 * time.Millisecond // see PingBytes
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -56,7 +57,7 @@ func (x *Exchange) whileSending(ctx context.Context, boat member.ID, limit time.
 			nowReceived, nowArrivals := x.Node.ReceivedFrom(boat), x.arrivals.Load() // nodes may come on another connection
 			if nowReceived-received > PingBytes || nowArrivals > arrivals {
 				quiet = 0
-			} else if quiet >= limit+2*x.rtt(boat) {
+			} else if quiet >= limit {
 				cancel(errStalled)
 			}
 			received, arrivals = nowReceived, nowArrivals

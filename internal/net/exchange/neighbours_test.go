@@ -13,6 +13,7 @@ import (
 func TestANeighbourThatWasOftenSilentStillLeavesOthersTheirTurn(t *testing.T) {
 	const timeout = 2 * time.Second
 	x := newShore(t, 1, 1, 1, 1).join(member.Boat)
+	x.rtt = func(member.ID) time.Duration { return time.Minute } // as a handshake with a paused boat leaves it
 	silent, healthy := link.Target{ID: member.ID{1}}, link.Target{ID: member.ID{2}}
 	for _, boat := range []link.Target{silent, healthy} { // as after an outage
 		x.silent.Store(boat.ID, mostDoublings)

@@ -490,3 +490,19 @@ func TestSyncedDrive_LeavesOutNoRecordAfterAThirdMembersCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncedDrive_AQuickSyncMendsAKeptArea(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	f.Load(300)
+	boat, area := f.Join("boat"), Filter{BBox: "-171,-81,-169,-79"}
+	Must(boat.Keep(Patient, area))
+	put := func(id string) {
+		boat.MustCommit(`{"op":"put","doc":{"occurrenceID":"` + id + `","decimalLongitude":-170,"decimalLatitude":-80}}`)
+	}
+	useOnTwoMachines(boat, func() { put("haul-1"); boat.MustSync() }, func() { put("haul-2") }, always, conflicted)
+	Must(boat.Sync(Patient, SyncOptions{Quick: true}))
+	if got, err := boat.Ask(core.Offline(Patient), Query{Filter: area}); len(got) != 2 || err != nil {
+		t.Errorf("the kept query gives %d records, and %v", len(got), err)
+	}
+}
