@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/station/epoch"
+	"tidewater/test/knownbug"
 )
 
 var (
@@ -72,12 +73,8 @@ func strainFleet(t *testing.T, c config, length time.Duration, fault func(*world
 
 func TestOverload_rootsKeepComing(t *testing.T) {
 	for name, fault := range map[string]func(*world){
-		"no fault": func(*world) {},
-		"a tenth loses power": func(w *world) {
-			w.after(150*time.Second, func() {
-				w.after(45*time.Second, w.takeDown(true, slices.DeleteFunc(slices.Clone(w.fleet), func(st *station) bool { return st.number%10 != 9 })...))
-			})
-		},
+		"no fault":            func(*world) {},
+		"a tenth loses power": aTenthLosesPower,
 	} {
 		for seed := range *overloadedSeed {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
@@ -95,4 +92,23 @@ func TestOverload_rootsKeepComing(t *testing.T) {
 			})
 		}
 	}
+}
+
+func aTenthLosesPower(w *world) {
+	w.after(150*time.Second, func() {
+		w.after(45*time.Second, w.takeDown(true, slices.DeleteFunc(slices.Clone(w.fleet), func(st *station) bool { return st.number%10 != 9 })...))
+	})
+}
+
+// Most seeds show this, and any change to the machines moves those. See journal/one-budget.md.
+func TestKnownBugALossOfPowerUnderOverloadPutsRootsFarApart(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "over twice the median", func(t *testing.T) {
+		for seed := range uint64(8) {
+			s := strainFleet(t, config{seed: seed, stations: 100}, 8*time.Minute, aTenthLosesPower)
+			if median, most := spread(s.gaps); most > 2*median {
+				t.Fatalf("seed %d: roots came up to %v apart, which is over twice the median of %v", seed, most, median)
+			}
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/front/export"
+	"tidewater/internal/front/terms"
 	"tidewater/test/knownbug"
 )
 
@@ -47,6 +48,24 @@ func TestKnownBugACSVExportGivesEachRecordEveryCredit(t *testing.T) {
 		again.mustBring(sheet, Options{})
 		if _, origins := again.backUp(tidewater.Filter{IDTo: "b"}); origins[0].Licence != "CC0" {
 			t.Errorf("the licence is %q", origins[0].Licence)
+		}
+	})
+}
+
+func TestKnownBugAMovedRecordComesBackFromAnArchiveWithoutItsOldMeasurement(t *testing.T) {
+	knownbug.Expect(t, "the catch is in 1 records, and was in 2", func(t *testing.T) {
+		d, again := newDesk(t), desk{newPeer(t), t}
+		_, err := Import(t.Context(), d, writeFile(t, "o.csv", "occurrenceID,eventID\na,H1\nb,H1\n"), tidewater.ImportOptions{}, Options{
+			Measurements: writeFile(t, "m.csv", "eventID,measurementValue\nH1,500\n"),
+		})
+		must(t, err)
+		d.commit(`{"op":"patch","id":"a","set":{"eventID":"H9"}}`)
+		path, _, _ := archived(t, d.Peer, export.Publication{})
+		_, err = Import(t.Context(), again, path, tidewater.ImportOptions{}, Options{})
+		must(t, err)
+		catches := func(d desk) int { return strings.Count(d.values(terms.MeasurementsField), `"measurementValue":500`) }
+		if catches(again) != catches(d) {
+			t.Errorf("the catch is in %d records, and was in %d", catches(again), catches(d))
 		}
 	})
 }
