@@ -669,6 +669,249 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 | K137 | Tests skip without root (real full disks, the LAN, shaped links), QGIS or GDAL. `make test` doesn't fuzz | [Open](promise-checker.md#random-drills) | `TestVary` |
 | K138 | The last check's judge excuses too much for a paused process (also for promises 60, 75 and 114), and its check of an idle boat can pass with broken news | [Fixed](promise-checker.md#random-drills) | `TestShortDrills` |
 
+## The 205 rows that were known at `30dd7ed6`
+That list was gathered from the documents, the journal and the tests. Its numbers are not those of the table above.
+Each row's end was read from the journal and the tests, and only the rows with a test were run again. A row is open if any part of it is.
+*No bug* means that it breaks no promise and gives no wrong answer. `TestRowsOfKnownBugs` checks that each row is here, that its tests exist,
+and that an open one is in the known issues.
+
+| Fixed | No bug | Proved | Open, with a test that is expected to fail | Open, without one |
+|---|---|---|---|---|
+| 49 | 17 | 27 | 60 | 52 |
+
+### The rows: lost data
+| Row | What went wrong | End | Test |
+|---|---|---|---|
+| K1 | A second table with the same ids replaces the first | [Fixed](bugs/next-days-table-replaces-the-last.md). One that differs in a few cells and has no other date is [proved](proved-limits.md#tables) | `TestSecondTable`, `TestTablesThatShareIDs` |
+| K2 | An old sheet undoes a member's own correction | [Fixed](bugs/old-sheet-undoes-own-correction.md) | `TestUpdate_WithNoRootReplacesOnlyWhatNeverChanged` |
+| K3 | In NDJSON, a line drops an earlier one with its id | [Fixed](bugs/ndjson-line-drops-an-earlier-one.md) | `TestImport/numbers_the_lines_of_one_id` |
+| K4 | At sea, a restored image leaves out a row | [Fixed](bugs/restored-image-leaves-a-row-out.md): the next `sync` writes it. If an earlier build wrote the row, it only names the import | `TestImport_InAnImageAfterARebootIsNamedByTheNextSync` |
+| K5 | An import leaves out a row that is pending on another copy | [Open](what-is-left-of-files.md) | `TestKnownBugAnImportLeavesOutARowThatAnotherCopyHasPending` |
+| K6 | The second copy of an export replaces the first | [Fixed](bugs/second-copy-of-an-export-replaces-the-first.md) | `TestUpdate_TellsCopiesOfAnExportApart` |
+| K7 | A backup over a boat's folder destroys newer small commits | [Open](disks-what-is-left.md) | `TestKnownBugABackupOverABoatDestroysItsNewerCommits` |
+| K8 | A synced drive loses the other copy's commits, tags or kept queries | [Open](disks-what-is-left.md) for a drive that overwrites and keeps no copy, as K7. The rest is [fixed](files-of-another-copy.md) | `TestKnownBugABackupOverABoatDestroysItsNewerCommits`, `TestSyncedDrive_BringsFilesToAnOpenFolder` |
+| K9 | A station can claim a copy that it lacks | [Open](bugs/a-station-is-believed.md) | None yet |
+| K10 | Two revoked stations go on taking calls | [Proved](bugs/revocation-that-has-not-arrived.md): a revocation that they have not heard of, or ignore, leaves the same call as any split | None |
+| K11 | A revocation shuts out commits that are under way | [No bug](revocation.md): promise 26 asks for that, and a rescue brings them in | `TestRevokingStopsAMemberAndTheCommitsThatNobodyBuiltOn` |
+| K12 | A commit with no room for its spare has one copy | [Open](disks-what-is-left.md) | None yet |
+| K192 | On a full disk, nothing notes that commits have left | [Fixed](bugs/no-byte-free-keeps-commits-aboard.md) | `TestUnsent_isNotSaidOfWhatLeftAFullDisk` |
+| K193 | With a damaged `identity`, carried commits are left out | [Fixed](bugs/damaged-identity-strands-commits.md) | `TestLostIdentity_strandsNoCarriedCommit`, `TestLostIdentity_leavesTheRestOfADamagedJournal` |
+| K13 | A copy that never calls loses a tag | [Open](limits-of-recovery.md#a-tag-lapses-for-a-copy-that-has-never-called) | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
+| K14 | A disk image and its original remove each other's tags | [Open](bugs/disk-image-removes-a-tag.md) | `TestKnownBugADiskImageRemovesItsOriginalsTag` |
+| K15 | A copy on `exfat-fuse` passes for its original | [Open](ordinary-refusals.md#a-drive-that-is-mounted-again). It is then an image, as in K14 | `TestKnownBugADiskImageRemovesItsOriginalsTag` |
+| K16 | A lost tagged root with a fork is not made again | [Open](bugs/restore-leaves-dead-tags.md#still-open) | `TestKnownBugALostTaggedRootWithAForkIsNotMadeAgain` |
+| K17 | After all stations are restored, a tag that only they had is lost | [Proved](bugs/restore-leaves-dead-tags.md): no disk has it. A boat's tag is made again | `TestRestore_aTaggedRootWithManyEditsIsMadeAgainByItsTag` |
+| K18 | A head that joins pending commits with others is lost with the witnesses' disks | [Open](bugs/union-needs-its-peer.md) | `TestKnownBugAnUntaggedUnionIsLostWithAllWitnessesDisks` |
+| K19 | The head of a swap is collected early | [Open](bugs/young-swap-root-is-collected.md) | `TestKnownBugTheRootOfASwapIsCollectedWithItsOlderBase` |
+| K20 | A commit on a collected root can't be tagged or reverted | [Open](bugs/commit-on-collected-root-unreadable.md) | `TestKnownBugACommitOnACollectedRootCannotBeReverted` |
+| K21 | A clock that jumps has untagged roots collected early | [No bug](../docs/recovery.md): by promise 25 clocks decide when retention ends. That one [ended an embargo](bugs/a-fast-clock-ends-an-embargo.md) is fixed | `TestAnEmbargoEndsByTwoClocks` |
+| K22 | Faulty memory on an only station leaves a root unreadable | [No bug](../docs/promises.md#what-is-not-promised): an only station is not promised to be right. `recompute` mends it | `TestRecomputingMovesTheFleetOffAWrongRoot` |
+| K23 | Of two names that are given apart, the later can lose | [Proved](bugs/a-name-from-another-folder-is-lost.md): only clocks can order them | `TestANameThatIsGivenAtSeaReplacesEarlierOnesThatItHasNotHeardOf` |
+| K24 | Exports lose digits and measurements | [Open](splits-are-found-by-reading.md#an-archive) for a moved record in an archive. [Digits](bugs/geoparquet-drops-digits.md) and [a cruise's catch](bugs/archive-gives-a-haul-its-cruises-catch.md) are fixed | `TestKnownBugAMovedRecordComesBackFromAnArchiveWithoutItsOldMeasurement`, `TestGeoParquet_KeepsEveryDigit` |
+| K25 | Edits of an archive's events are not written | [Fixed](bugs/edit-of-an-archives-event-is-not-written.md): they are refused. Events with no occurrence are counted, and the summary names their option | `TestOutline_AnEditOfAnEventIsRefused` |
+
+### The rows: wrong answers
+| Row | What went wrong | End | Test |
+|---|---|---|---|
+| K26 | `--event` gives a part of a split haul | [Open](bugs/moved-haul-is-found-in-part.md) for a haul that was rewritten. The rest is refused | `TestKnownBugAHaulThatIsRewrittenWithAnotherDateIsFoundInPart` |
+| K27 | A family leaves out a genus that the classification lacks | [Proved](what-is-left-of-answers.md#answers). It is counted | `TestTaxon_countsWhatNothingPlaces` |
+| K28 | An area misses a record on an unknown datum | [Proved](what-is-left-of-answers.md#answers). It is counted | `TestArea_countsUnknownDatumsAtItsEdge` |
+| K29 | A box differs from its polygon | [Fixed](bugs/box-misses-what-the-same-polygon-finds.md) | `TestABoxFindsWhatItsPolygonDoes` |
+| K30 | `--species` misses some spellings | [Fixed](bugs/one-name-in-many-spellings.md) | `TestSpecies_isFoundInEverySpelling` |
+| K31 | `1.200` is guessed | [Fixed](bugs/depth-with-a-thousands-point-is-guessed.md) | `TestRespellNumbers` |
+| K32 | A mended row without an id counts twice | [Open](another-table-or-a-correction.md#a-mended-row-with-a-made-id) if it could be a log's next row. The rest is [fixed](bugs/mended-row-without-an-id-counts-twice.md) | `TestKnownBugALastRowThatIsMendedInTwoThingsCountsTwice`, `TestImport_OfAMendedRowWithoutAnID` |
+| K33 | An answer shows one side of a conflict | [No bug](what-is-left-of-answers.md#answers): that is the merge rule, and `conflicts` lists the others | None |
+| K34 | `-9` is a position, or a true one is dropped | [Fixed](bugs/missing-position-in-json-is-a-place.md) | `TestMissingCodes` |
+| K35 | Units are mixed, and an inherited field is added for each record | [Fixed](bugs/condition-compares-millimetres-with-metres.md). The second is [proved](what-is-left-of-answers.md#answers) | `TestAConditionComparesOnlyValuesOfOneUnit` |
+| K36 | Commands count absences, and the page doesn't | [No bug](what-is-left-of-answers.md#answers): the page shows the filter that it adds | None |
+| K37 | OBIS's measurements, and NCCSV's zone, direction and end, are ignored | [Fixed](bugs/condition-misses-the-measurements-of-obis-parquet.md) | `TestParquetWithMeasurementsUnderExtensions`, `TestNCCSV` |
+| K38 | `--taxon` guesses | [Fixed](bugs/taxon-gives-the-whole-genus.md). Particles are K175 | `TestATaxonIsNeverWidenedToItsGenus` |
+| K39 | A killed sync's conflicts go uncounted | [Fixed](bugs/two-last-short-answers.md) | `TestASyncThatIsKilledLeavesAllItsRecordsToTheNext` |
+| K194 | A restore of a running station's snapshot passes for a power cut | [Proved](limits-of-freshness.md#a-root-whose-holders-all-go-back-block-by-block), as K178 | `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
+| K195 | A station whose clock has jumped answers before it has caught up | [Open](../tools/checker/PROMISES.md#known-exceptions) | None yet |
+| K40 | Two undos leave the undone value | [Fixed](bugs/two-undos-leave-the-undone-value.md) | `TestUndo_OfTwoSidesApartKeepsWhatBothReplaced` |
+| K41 | A put and its undo leave traces in conflicts | [Open](rows-that-hide.md#what-is-left) | None. `test/rowmodel` excuses exactly those traces |
+| K42 | A rescued commit on a fork lacks a branch | [Fixed](bugs/new-seeds-of-the-random-histories.md) | `TestARescuedCopyOnAForkIsReverted` |
+| K43 | A record keeps only 3 MiB of undone rows | [Proved](rows-that-hide.md#tried-from-outside) | `TestKnownBugAnEditMissesALargeRowThatWasUndoneLongAgo` |
+| K44 | An edit can show with the wrong undone row | [Open](rows-that-hide.md#what-is-left) | None yet |
+| K45 | Undoing an earlier build's row changes the record under it | [Open](rows-that-hide.md#what-is-left) | `TestKnownBugARowOfAnEarlierBuildLeavesATrace` |
+| K46 | An earlier build's revert doesn't pin the field that it empties | [Open](bugs/four-known-bugs.md) | None yet |
+| K47 | After an upgrade, a kept species misses names | [Fixed](bugs/short-pause-gives-a-part-of-a-species.md). What exits 3 instead is K132 | `TestSpecies_withAnAccentThatAnEarlierBuildKeptIsSearchedAtSea` |
+| K48 | Records that earlier builds misread stay wrong | [Proved](../CHANGELOG.md): the atlas has the misread values, and not their files. Import those again | None |
+| K49 | An old pending import brings back a removed field | [Open](bugs/upgraded-no-wait-undoes-removal.md) | `TestKnownBugAnOldImportThatIsOnlyHandedOverHasNoConflict` |
+| K50 | `--event` misses imports of version 5 | [Proved](bugs/event-misses-older-imports.md#what-no-rule-can-tell) | `TestKnownBugAHigherEventMissesOlderImports` |
+| K51 | An earlier build's later `taxa import` loses | [Open](bugs/later-classification-of-old-build-is-ignored.md) | `TestKnownBugAnEarlierBuildsLaterClassificationLoses` |
+| K52 | A `revert` doesn't bring back an old import's conflict | [Open](bugs/four-known-bugs.md#three-more-from-400-seeds) | `TestKnownBugARevertEndsTheConflictOfAnOldImportWithAnUndonePut` |
+| K53 | At sea, a row that is called unchanged revives a deleted record | [Open](bugs/unchanged-import-overrides-corrections.md) | `TestKnownBugARowThatAgreesAtSeaRevivesADeletedRecord` |
+| K54 | A value remembers only 256 writers | [No bug](limits-of-edits.md): both values stay, as a listed conflict | None |
+| K55 | A record of over 16 MiB shows only its first fields | [No bug](../docs/format.md#crowded-records): the others are listed as conflicts | `TestACrowdedRecordIsSettledListedAndResolved` |
+| K56 | At sea, an export lacks the licence under a pending row | [Proved](what-is-left-of-answers.md#answers). It is counted. The data sets of a rescued revert were not tried again | `TestMembers_NamesAStationThatIsDown` |
+| K57 | Parts exit 0 | [Fixed](what-is-left-of-answers.md#answers) | `TestRevertAtSea`, `TestASyncWhoseFiltersDataDoesNotComeFailsAndStillSettles`, `TestAHandInSinceACollectedRoot` |
+| K58 | QGIS guesses its fields, and a CSV has live formulas | [Open](bugs/qgis-cuts-values.md) for QGIS. [Formulas](bugs/csv-export-has-a-live-formula.md) are fixed | `TestKnownBugQGISCutsATimeAfterTenPlainDays`, `TestCSVExport_StartsNoFormula` |
+| K59 | A fault that both sides share makes a wrong root | [No bug](../docs/promises.md#what-is-not-promised): no such fault is known, and `recompute` would mend it | `TestRecomputingMovesTheFleetOffAWrongRoot` |
+
+### The rows: security
+| Row | What went wrong | End | Test |
+|---|---|---|---|
+| K60 | `publish` gives a place away in free text, or by the hauls around it | [Open](../docs/publishing.md#what-it-can-still-give-away) for credits and other hauls. [A record's own fields](bugs/free-text-in-a-kept-field-gives-the-place.md) are fixed | `TestAGeneralizedRecordKeepsOnlyPlainValues`. What is open has none |
+| K61 | A misspelt name or a bare genus is published exact | [Fixed](bugs/nearly-named-skate-is-published-exact.md). A record that shows nothing of its taxon or data set can't be told from any other | `TestWhatMayBeTheTaxonIsProtected`, `TestWhatMayBeOfTheDatasetIsWithheld` |
+| K62 | `publish` only warns of what it exposes | [Fixed](bugs/publication-points-out-a-protected-haul.md): it refuses | `TestExposureIsRefusedOrTold` |
+| K63 | A boat believes its station's conflicts and log | [Open](bugs/a-station-is-believed.md) | `TestKnownBugABoatBelievesAHostileStationThatASyncHasNoConflicts` |
+| K65 | One of three witnesses has an old root called `fresh` | [Open](the-seal.md#three-or-five-witnesses) | `TestKnownBugAmongThreeWitnessesAHostileOneCallsAnOldRootFresh` |
+| K196 | The remedy counted stations, where witnesses go by sites | [Fixed](one-gate.md#two-shared-witnesses) | `TestStatusSaysWhatTheWitnessesWithstand` |
+| K66 | A hostile sequencer uses the ballot of a lost disk | [Open](../docs/threats.md) | None yet |
+| K67 | One of three witnesses gives a shared tag two roots | [Open](the-seal.md#three-or-five-witnesses) | `TestKnownBugAHostileStationAndOneThatItMisleadsGiveATagASecondRoot` |
+| K68 | One station can delete any shared tag | [Open](../docs/threats.md) | None yet |
+| K69 | A used token makes a second station | [Open](chain-of-warrants.md#what-is-left) | `TestKnownBugAHostileWitnessOfThreeMakesAStationWithOneThatMissedAJoin` |
+| K70 | A used token passes at a peer that lists only a hostile station | [Open](../docs/threats.md) | None yet |
+| K71 | A used token passes at a boat that sailed earlier | [Open](chain-of-warrants.md#what-is-left) | `TestKnownBugABoatAtSeaServesAThiefOnTheWordOfAStationsThief` |
+| K72 | Two hostile stations can make a wrong root | [No bug](../docs/promises.md#what-is-not-promised): the promises are for one | None |
+| K73 | A peer that lists one station believes it | [Open](../docs/threats.md) | None yet |
+| K74 | A partner of two sequencers can forge an ancestor with 2³³ hashes | [Open](../docs/threats.md) | None yet |
+| K75 | Commits have no quota | [Open](bugs/there-are-no-quotas.md) | `TestKnownBugABoatWinsEveryConflictByItsDates` |
+| K76 | A boat that forks makes commits dear for ever | [Open](../docs/threats.md) | None yet |
+| K77 | A reader can pin roots and load the stations | [Open](../docs/threats.md) | None yet |
+| K78 | A station can bias its segments, and have honest ones named | [Open](../docs/threats.md) | None yet |
+| K79 | Boats on one network see each other's filters | [No bug](../docs/threats.md#a-hostile-reader): they are members, who may read everything. That `--no-sharing` [showed them too](bugs/no-sharing-shows-filters-at-sea.md) is fixed | None |
+| K80 | The API has no TLS, and `--metrics` serves profiles to anyone | [Fixed](bugs/metrics-port-serves-profiles-to-anyone.md) for the profiles. The API is on loopback unless it is told otherwise, and [then needs a proxy](../docs/threats.md#the-machine-and-the-http-api) | `TestProfilesAreOnlyForTheOperator` |
+| K81 | The atlas key can't be replaced, and disks are not encrypted | [No bug](../docs/threats.md): neither is promised | None |
+| K82 | `revoke` takes an id that nobody has | [Fixed](bugs/revoke-takes-a-mistyped-id.md) | `TestRevoke_OfAnIDThatNobodyHas` |
+| K83 | A stranger can jam a LAN, or record traffic | [No bug](../docs/threats.md#a-stranger): no promise says otherwise | None |
+| K64 | The threat model says that one station can give a false count | [Fixed](bugs/count-rests-on-one-station.md), and the page is mended | `TestALyingStation_whoseFellowsAreDown` |
+
+### The rows: crashes, hangs and stalls
+| Row | What went wrong | End | Test |
+|---|---|---|---|
+| K84 | A long load on 250 stations stalls, and passes 700 MiB | [Fixed](overload-and-speed.md). [The last load](four-thousand-peers.md) did neither | `TestOverload_rootsKeepComing`, `TestBulkWalk_waitsForMemory` |
+| K197 | In that load the checkpoint lags for minutes | [Fixed](bugs/copies-overtake-rows.md) | `TestQueue_KeepsItsRateHoweverManyAsk`, `TestGroup_HowFarItHasCopied` |
+| K85 | No root came for 170 s in a load | [Fixed](overload-and-speed.md). The longest gap is 115 s | `TestOverload_rootsKeepComing` |
+| K86 | A burst's slowest call misses its target | [Open](overload-and-speed.md#what-stands-in-the-way) | None: only real machines show it |
+| K87 | So do its small calls | [Open](overload-and-speed.md#what-stands-in-the-way) | None: only real machines show it |
+| K88 | A tenth that lose power cost minutes | [Open](one-budget.md#on-real-machines). It is now half a minute | `TestKnownBugALossOfPowerUnderOverloadPutsRootsFarApart` |
+| K89 | After a loss of power everywhere, the witnesses take minutes to catch up | [Open](a-crowd-of-stations.md). The fix has not run at that size | None: only real machines show it |
+| K90 | A long queue has stations benched and deposed | [Fixed](long-queues.md). [A few are still benched](four-thousand-peers.md#what-it-showed) | `TestLongQueue_deposesNobody` |
+| K91 | 250 stations settle 90 large calls a minute | [Open](rehearsal.md#what-bounds-it) | None: only real machines show it |
+| K92 | The last of 3,750 boats waits two minutes for one query | [Open](full-size.md#what-stands-in-the-way) | None: only real machines show it |
+| K93 | A tenth of the stations can hold all four copies | [Open](bugs/a-tenth-down-stops-work.md) | `TestKnownBugATenthOfFortyStationsCanHoldAllFourCopies` |
+| K94 | A busy station is taken for a lost one | [Open](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugABusyStationAmongHundredsIsReplaced` |
+| K95 | If over an eighth hang, small calls wait | [Open](bugs/waits-that-remain-after-a-loss.md) | `TestKnownBugSmallCallsWaitForMoreThanAnEighthThatHang` |
+| K96 | A station with very many segments passes 700 MiB | [Open](many-segments.md#under-large-calls) | `TestKnownBugAStationsMemoryGrowsWithItsSegments` |
+| K97 | Nothing has run with 3 billion records | [Open](../docs/scale.md#what-3-billion-records-would-need) | None: only real machines show it |
+| K98 | An epoch is built again if one run stays out of reach | [Open](full-size-stall.md). [A late segment](one-budget.md#the-rules) no longer fails one | None: only real machines show it |
+| K99 | Among thousands of boats the sequencer once answered nobody for 30 s | [Open](a-crowd-of-stations.md). It has not shown since, and was not traced | None: only real machines show it |
+| K100 | A rebuild needs room for every edit | [Open](bugs/recompute-needs-one-large-disk.md) | `TestKnownBugARebuildNeedsRoomForEveryEdit` |
+| K101 | A dozen members take a peer to 860 MiB | [Fixed](bugs/uploads-and-unread-answers-fill-memory.md) | `TestCrowd_ManyMembersDoNotRunHundredsOfRequests` |
+| K102 | Reading the metrics calls the roll | [Fixed](../docs/running.md) | `TestMetrics_CallNoRoll` |
+| K103 | A hostile station that leads stalls calls for minutes | [Open](../docs/threats.md) | None yet |
+| K104 | A hostile builder can have epochs fail | [Open](../docs/threats.md) | None yet |
+| K105 | A station that is left alone makes no root | [Proved](two-sides.md): it would be a root on one station's word, which promise 54 forbids | `TestALargeCallWaitsAndLosesNothingWhileTheSecondStationCanGetNoSegment` |
+| K106 | A deposed sequencer, or a lone deposer, leads alone | [Open](bugs/a-deposed-sequencer-leads-alone.md) | `TestKnownBugCrossedDeposalsCanLeaveTwoSequencers` |
+| K107 | Small syncs among overloaded stations had no end for 94 s | [Open](promise-checker.md#what-broke). The likely cause is gone | None: it shows by chance |
+| K108 | A lost site or a slow station costs large calls too much | [Open](two-sides.md#faults-that-are-dearer) | `TestKnownBugTwoSidesMakeSomeFaultsDearer` |
+| K109 | A lost station holds up calls for 11 s | [Open](bugs/a-loss-costs-more-than-its-targets.md) | `TestKnownBugALossCostsMoreThanItsTargets` |
+| K110 | Losing the sequencer's site costs over 10 s | [Open](faults-on-real-machines.md) | None: only real machines show it |
+| K111 | Calls wait after a heal, or for a replay | [Open](../tools/checker/PROMISES.md#known-exceptions) | None yet |
+| K112 | An edit of a record that the root has wrong exits 3 | [Open](bugs/a-wrong-base-stops-edits.md) | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
+| K113 | At 2.4 kbit/s, a boat's dials fill its link | [Open](any-link.md#waits-follow-the-link) | None: it shows by chance |
+| K114 | `sync --max-bytes` never finishes | [Open](what-a-call-costs.md) if the list of a kept query's matches doesn't fit. [Four other ways](what-a-cut-sync-keeps.md) are fixed | `TestLimitedSyncsFinishARefresh`. What is open has none |
+| K115 | While stations fall silent, a command takes several timeouts | [Open](one-timeout-for-a-silent-station.md#still-open) | `TestKnownBugManyBriefTriesRenewATimeout` |
+| K116 | A starved `repair` exits late | [Open](bugs/starved-repair-exits-late.md) | `TestKnownBugAStarvedRepairExitsLate` |
+| K117 | A rescue of several authors waits out its timeout | [Open](bugs/rescue-waits-out-its-timeout.md) | `TestKnownBugARescueOfTwoAuthorsWaitsOutItsTimeout` |
+| K118 | `verify --ashore` starts again, and ends late | [Open](bugs/a-check-repeats-its-work.md) | `TestKnownBugWorkThatACheckRepeatsDoesNotSpendItsTimeout` |
+| K119 | A `history` once ended 2 s late | [Open](bugs/own-note-renews-a-history.md). The likely cause is gone | None: it shows by chance |
+| K120 | A folder doesn't open if a file can't be read, or both copies have collected | [Fixed](files-of-another-copy.md) for the copies. An unreadable pack [can't be told from a disk that is away](disks-what-is-left.md). Nothing has run on Windows | `TestSyncedDrive_OpensThoughBothCopiesHaveCollected` |
+
+### The rows: other broken promises
+| Row | What went wrong | End | Test |
+|---|---|---|---|
+| K121 | Every station receives every changed top node | [Open](small-vote.md) | `TestKnownBugEveryStationReceivesEveryTopNode` |
+| K122 | A join fetches every writer | [Open](aged-boat.md#the-log-of-writers-stays-aboard) | `TestKnownBugAJoinFetchesEveryWriter` |
+| K123 | Restarts, first collections and repeated undos grow with age | [Open](repair-passes.md) | None yet |
+| K124 | A search with no index reads the whole atlas | [No bug](../docs/filters.md): without an index, any record may match | None |
+| K125 | A station checks only a fingerprint of nodes that it built | [Open](../tools/checker/PROMISES.md#known-exceptions) | None yet |
+| K126 | A neighbour that hangs hides the others | [Fixed](bugs/paused-neighbour-hides-the-others.md) | `TestNeighboursCommit_IsReadPastASilentNeighbour` |
+| K127 | The root of a neighbour's patch can't be read | [Open](bugs/neighbours-patch-is-still-unreadable.md) | `TestKnownBugANeighboursPatchOnANewerRootCannotBeReadAtSea` |
+| K198 | Other reads of a neighbour's root exit 3, or wait | [Open](bugs/short-silence-dooms-a-read-at-sea.md) | None: it shows by chance |
+| K128 | A new name ends a search by taxon in a kept area | [Open](bugs/new-name-ends-a-search-by-taxon.md#still-open). To keep the classification is a cost, and no proof | `TestKnownBugANewNameEndsASearchByTaxonInAKeptArea` |
+| K129 | A boat's own `taxa import` ends its kept search | [Open](bugs/swapped-taxa-end-kept-search.md) | `TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch` |
+| K130 | A boat that keeps only matches can't search for a new genus or haul | [Open](bugs/search-within-kept-one-fails.md#still-open). To keep a digest of all names is a cost, and no proof | `TestKnownBugAHaulOutsideItsCruisesNumberingIsNotFoundAtSea` |
+| K131 | A pending delete of version 8 ends kept queries | [Proved](bugs/upgrade-at-sea-ends-kept-queries.md) | `TestKnownBugAnOldDeleteEndsKeptQueriesAtSea` |
+| K132 | Kept queries exit 3 after a large row's delete, or an upgrade | [Open](rows-that-hide.md#what-is-left) | None yet |
+| K133 | A full cache drops what `sync FILTERS` has fetched | [Fixed](bugs/full-cache-drops-what-sync-fetched.md) | `TestTheDataOfTheLastSyncOutlastsOthersInTheCache` |
+| K205 | A record of over 48 MiB can't be exported, nor one of over 16 imported | [Open](what-is-left-of-files.md) | None yet |
+| K134 | `revert` undoes nothing once the root before is collected | [Open](../tools/checker/PROMISES.md#known-exceptions) | `TestKnownBugACommandCannotBeRevertedOnceTheRootBeforeItIsCollected` |
+| K199 | A read of a collected merge of a fork exits 3, and not 1 | [Open](bugs/collected-merge-exits-3.md) | None yet |
+| K135 | Needless conflicts | [No bug](proved-limits.md#merging): the sides do differ, and both are kept | `TestRootlessSheet_AtSeaKeepsBothAndCountsWhatItCannotJudge` |
+| K136 | Some sound input is refused | [Open](bugs/grown-file-is-refused-at-sea.md) for a file whose old import was rescued. The others [could be read two ways](testing-from-outside.md) | `TestSplitRows_amongShortOnes`. What is open has none |
+| K137 | On a full disk, a query can't merge two roots | [Open](bugs/full-disk-stops-a-query.md) if they differ much | `TestKnownBugADiskWithNoByteFreeCannotMergeTwoLargeRoots` |
+| K138 | On a full disk, a query at a new shared tag exits 1 | [Fixed](bugs/full-disk-stops-query-by-shared-tag.md) | `TestFullDisk_FailsNoRead` |
+| K139 | A small store can't collect on a full disk | [Fixed](bugs/small-store-cannot-gc.md) | `TestWithNoByteFree_ASmallStoreCollects` |
+| K140 | `gc` fails if another program takes each free byte | [Open](bugs/no-byte-free-stops-gc-and-release.md) | `TestKnownBugAProgramThatTakesEachFreeByteStopsACollection` |
+| K141 | A full station takes no changed roster | [Fixed](bugs/no-byte-free-stops-members.md) | `TestWithNoByteFree_AStationTakesAChangedRoster` |
+| K142 | A folder of version 0 doesn't open on a full disk | [Fixed](bugs/folder-0-does-not-open-on-a-full-disk.md) | `TestClaim_onAFullDisk` |
+| K143 | Pending commands take room by their square | [Open](bugs/leads-on-disks-and-files.md) | `TestKnownBugTheDiskOfPendingWritersGrowsWithTheirSquare` |
+| K144 | `sync --dry-run` misses the boat's own edits | [Fixed](bugs/dry-run-misses-own-edits.md) | `TestDryRun_WeighsTheBoatsOwnEditsOfKeptMatches` |
+| K200 | `query --dry-run` is no upper bound above 4 million records | [Open](bugs/dry-run-is-no-upper-bound.md) | None yet |
+| K145 | Each `repair` counts cached damage again | [Fixed](bugs/repair-counts-cached-damage-again.md) | `TestRepair_CountsCachedDamageOnce` |
+| K146 | `make capacity` overstates a station's CPU | [Open](changed-tests.md#a-second-reading-of-the-last-changes) | `TestKnownBugTheModelOverstatesAStationsCPU` |
+| K147 | Six lesser exceptions to promises | [Open](../tools/checker/PROMISES.md#known-exceptions) | None yet |
+| K148 | A slow link passes for none | [Fixed](one-decision-on-the-link.md) | `TestWithoutATimeoutASlowLinkDoesNotPassForNone` |
+| K149 | `all_copies` is never true on a busy shore | [Fixed](bugs/all-copies-is-never-true-on-a-busy-shore.md) | `TestAllCopies_OnABusyShore` |
+| K150 | Targets for time and CPU are missed | [Open](one-beat.md#the-targets-again) | None: only real machines show it |
+| K151 | Attachments and other features were not built | [No bug](../docs/promises.md#what-is-not-promised): none of them is promised | None |
+| K152 | The known issues lack many open bugs | [Fixed](../README.md#known-issues), by this table | `TestKnownIssues`, `TestRowsOfKnownBugs` |
+
+### The rows: tests that failed now and then, or were loosened
+| Row | What went wrong | End | Test |
+|---|---|---|---|
+| K153 | A station answered at a root that the others had collected | [Fixed](bugs/finished-jobs-hold-back-collection.md) | `TestAnOldHeadOfWhichOnlyAShareIsLeftIsCalledCollectedBeforeItIsGivenUp` |
+| K154 | Cases of the simulator only log a missed limit | [Open](two-sides.md#faults-that-are-dearer), as K108 | `TestKnownBugTwoSidesMakeSomeFaultsDearer` |
+| K155 | A cut site's calls end later than promised | [Open](bugs/a-loss-costs-more-than-its-targets.md), as K109 | `TestKnownBugALossCostsMoreThanItsTargets` |
+| K156 | Five tests of known bugs came to ask only for a warning | [Fixed](changed-tests.md#after-30dd7ed6): each is now as its row says, K1, K4, K26, K27 and K28 | `TestSecondTable`, `TestImport_InAnImageAfterARebootIsNamedByTheNextSync` |
+| K157 | Promises were weakened to fit | [Open](../tools/checker/PROMISES.md#known-exceptions) for 15, 30, 52 and 54, which keep their exceptions. 99 keeps every line again | None of its own |
+| K158 | Random reverts and sheets had no passing outside check | [Fixed](promise-checker.md#the-recorders-other-profiles) | `TestShortDrills` |
+| K159 | Five failing runs were put down to the judges | [Open](flaky-tests.md) | None: it shows by chance |
+| K201 | The checker's liar hardly tells some lies | [Open](flaky-tests.md) | None: it shows by chance |
+| K160 | A few seeds of the simulator in a thousand fail | [Open](flaky-tests.md) | None: it shows by chance |
+| K161 | Two tests of the simulator pass by their seeds | [Open](flaky-tests.md) | None: it shows by chance |
+| K202 | The tests of a lost sequencer allow more than the targets | [Open](bugs/a-loss-costs-more-than-its-targets.md), as K109 | `TestKnownBugALossCostsMoreThanItsTargets` |
+| K162 | New seeds of the random histories fail | [Open](flaky-tests.md) | None: it shows by chance |
+| K163 | `bench scale` passes without `all_copies` | [Fixed](changed-tests.md#the-last-reading-after-d3ab02e9) | None. It is the benchmark's own check |
+| K164 | A resumed download fetches over a tenth twice | [Open](changed-tests.md#the-last-reading-after-d3ab02e9) | None: it shows by chance |
+| K165 | Smaller changes of limits | [Open](changed-tests.md#the-last-reading-after-d3ab02e9). That of congestion is back. The other three stay | `TestKnownBugBenchingCanCostACongestedFleetOverATenth` |
+| K166 | Calls don't settle while the second of two stations is full | [Proved](two-sides.md), as K105 | `TestCallsSettleWhileTheSecondStationFills` |
+| K167 | `retire` once stood still for 60 s | [Open](flaky-tests.md) | None: it shows by chance |
+| K168 | A test of replays failed in four busy runs | [Open](flaky-tests.md) | None: it shows by chance |
+| K169 | Five more failed on a busy machine | [Open](flaky-tests.md) | None: it shows by chance |
+| K203 | Some tests fail once in 16,384 runs for each writer | [Open](flaky-tests.md) | None: it shows by chance |
+| K170 | Some tests skip without root or other programs | [No bug](../CONTRIBUTING.md#running-tests): no skip hides a known bug | None |
+| K204 | The journal cites tests that no longer exist | [No bug](README.md): it tells of their time. The cases of the 15 that went with the old import were not run again | None |
+| K171 | The last changes had had no outside check | [Fixed](testing-from-outside.md#after-30dd7ed6): they have had several, of publishing too | None |
+
+### The rows: limits that were called proved
+| Row | What went wrong | End | Test |
+|---|---|---|---|
+| K172 | A line of statistics becomes a record | [Proved](ambiguous-sheets.md#lines-of-statistics) | `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord` |
+| K173 | At sea, a file without ids is doubled | [Open](testing-from-outside.md#what-is-left-of-them). A refusal would do, so it is no proof | `TestKnownBugARowWhoseIDWasMadeWithoutItsDateIsDoubledAtSea` |
+| K174 | A higher name passes for a genus | [Open](whole-taxa.md#what-is-left). The refusal was dropped for its cost | `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus` |
+| K175 | A long particle passes for an epithet | [Open](what-is-left-of-answers.md#answers) for one that no list has | `TestKnownBugALongParticleAfterAGenusPassesForAnEpithet` |
+| K176 | A first station that goes back whole takes itself for the only one | [Proved](limits-of-freshness.md#whole-machines-that-go-back), given that `fresh` comes back after a reboot with no operator (promise 10) | `TestKnownBugAFounderWhoseWholeMachineIsRestoredTakesItselfForAlone` |
+| K177 | So do all stations of an earlier fleet | [Proved](limits-of-freshness.md#whole-machines-that-go-back), given the same | `TestKnownBugStationsWhoseWholeMachinesAreRestoredTakeThemselvesForTheFleet` |
+| K178 | Disks that go back block by block make a stale root fresh | [Proved](limits-of-freshness.md#a-root-whose-holders-all-go-back-block-by-block), given the same | `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
+| K179 | A witness that is resumed with its memory passes for current | [Proved](limits-of-freshness.md#a-snapshot-among-five-witnesses-or-fewer), given that `fresh` outlasts a minority (promise 10) | `TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent` |
+| K180 | A commit that was given up arrives | [Open](limits-of-recovery.md#a-commit-that-was-given-up-settles-by-way-of-another-boat) for a damaged journal that syncs first, which could wait. It is proved for `--give-up` | `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` |
+| K181 | A commit that exited 1 is there after a reboot | [Proved](limits-of-recovery.md#a-failed-commit-comes-back-if-the-disk-takes-no-more-writes) | `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` |
+| K182 | A revoked member reads at a station that missed the revocation | [Open](bugs/revocation-that-has-not-arrived.md). The proof is of boats' clocks, and a station could go by its own | `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead` |
+| K183 | A boat at sea serves a revoked member | [Proved](bugs/revocation-that-has-not-arrived.md) | `TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince` |
+| K184 | Backups of different times have a head that can't be read | [Proved](limits-of-freshness.md#a-head-that-cant-be-read) | `TestKnownBugBackupsThatWereTakenInTurnHaveAHeadThatCannotBeRead` |
+| K185 | A shared tag stays split | [Proved](limits-of-freshness.md#a-hostile-station-that-misleads-witnesses) for the choice of a root. That `all_copies` waits for a revocation is as K103 | `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` |
+| K186 | The last copy on a manual boat is not found | [Proved](bugs/manual-boat-with-a-broken-link.md) | `TestKnownBugAManualBoatWhoseLinkHasBrokenIsNotAskedForALastCopy` |
+| K187 | A moved folder never frees the roots that it had tagged | [Open](bugs/copied-folder-gives-up-a-tagged-root.md#attempts-to-break-it). A command could free them | `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` |
+| K188 | A cut-off station doesn't serve a member whose join it missed | [Proved](bugs/cut-off-station-refuses-a-member.md) | `TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself` |
+| K189 | A write to a paused peer exits 1 | [Proved](one-clock.md#a-write-to-a-paused-peer) | `TestKnownBugAWriteToAStoppedPeerExits1` |
+| K190 | A sound table that looks damaged is refused | [Proved](bugs/csv-shifted-rows.md#sound-files-that-are-refused) | `TestKnownBugASoundTableThatLooksDamagedIsRefused` |
+| K191 | At sea, a sheet is refused for a column that its records no longer have | [Proved](bugs/sound-tables-are-refused.md) | `TestKnownBugASheetThatLacksAnUnsetColumnIsRefusedAtSea` |
+
 ## Since `30dd7ed6`
 A bug is called fixed here if its reproduction passes. Its account names the test, and says what is left of its kind.
 The tables above are as they were at that commit. [The wrong answers that were known then](what-is-left-of-answers.md) have a table of their own.

@@ -16,16 +16,11 @@ proofs, and say why Tidewater errs the way that it does.
   [Why](bugs/manual-boat-with-a-broken-link.md). `TestKnownBugAManualBoatWhoseLinkHasBrokenIsNotAskedForALastCopy`
 - **A commit that was given up can still arrive,** if another boat carries it. The values and records that later commits
   had replaced then come back as conflicts: resolve them. Let that boat call before `repair --give-up`. Without that
-  option, `repair` waits. The same can follow if a folder whose journal has lost
-  commits syncs, swaps or is copied before it can find them ashore. If `status` reports such a loss and an intact copy of
-  the folder exists, sync that first, and then the damaged one.
+  option, `repair` waits.
   [Why](limits-of-recovery.md#a-commit-that-was-given-up-settles-by-way-of-another-boat). `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat`
 - **A commit that exited 1 on a failing disk can be there after a reboot,** whole, if the disk took no further write.
   Without `/dev/shm`, or for another user, a restart is enough. Its error says so. Check `log` before you repeat it.
   [Why](limits-of-recovery.md#a-failed-commit-comes-back-if-the-disk-takes-no-more-writes). `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites`
-- **A folder that was restored, or moved to another file system, never frees the roots that it had tagged.** They take
-  up room ashore until its member is revoked. Delete the tags that you don't need before a move.
-  [Why](bugs/copied-folder-gives-up-a-tagged-root.md#attempts-to-break-it). `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged`
 
 ### Stale roots that are called fresh
 No commit is lost in any of these.
@@ -56,9 +51,6 @@ No commit is lost in any of these.
   [Why](limits-of-freshness.md#a-hostile-station-that-misleads-witnesses). `TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree`
 
 ### Members that a peer has not heard of
-- **A revoked member can read at a station that was away** during the revocation, while that reaches none that
-  knows. A revoked station can take or delete a shared tag there. Revoke while all stations are up, if you can.
-  [Why](bugs/revocation-that-has-not-arrived.md). `TestKnownBugAStationThatMissedARevocationLetsThatBoatRead`
 - **A boat at sea serves a member that was revoked since it sailed.** If it builds on that member's commits, they settle,
   and its `sync` names them. Revert them.
   [Why](bugs/revocation-that-has-not-arrived.md). `TestKnownBugABoatAtSeaServesAMemberThatWasRevokedSince`
@@ -72,9 +64,6 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
 - **A second table that differs from the first in a few cells replaces it,** if it has the same ids and no other date. One user has mended a
   count of 5 to 7, and another has counted 7 the next day: their folders, files and commands are the same. The first is promised a correction
   with no option or conflict, and the second that nothing is lost. Date the rows. [Why](tables-that-share-ids.md#what-that-left).
-- **At sea, a file without ids is doubled if another member imported it with folder version 10 or earlier,** and it has loose accents
-  or a heading such as `eventDate (UTC)`. A warning counts and names those rows. Import such a file in port, or revert one of the two imports.
-  [Why](testing-from-outside.md#what-is-left-of-them). `TestKnownBugARowWhoseIDWasMadeWithoutItsDateIsDoubledAtSea`
 - **A statistic is a record if neither its word, its cells nor its numbers set it apart,** as with a median in Icelandic
   under a list of species and counts. Delete the line.
   [Why](ambiguous-sheets.md#lines-of-statistics). `TestKnownBugAStatisticThatLooksLikeAnyRowIsARecord`
@@ -91,24 +80,13 @@ Check a new kind of file with `import --dry-run`. `revert` undoes an import.
 - **`--event` misses records that folder version 5 or earlier imported,** by the events above their parent. It warns wherever another
   record shows the link, and if it finds nothing. Import them again.
   [Why](bugs/event-misses-older-imports.md#what-no-rule-can-tell). `TestKnownBugAHigherEventMissesOlderImports`
-- **A long particle that no list has passes for an epithet after a genus,** so `--taxon "Lanice wuld Ahmed, 2003"` finds nothing, with a hint on the
-  command line. Leave the author out. [Why](testing-from-outside.md#what-is-left-of-them). `TestKnownBugALongParticleAfterAGenusPassesForAnEpithet`
 - **A generalized record is published under its genus if the classification has other species of that, and lacks its own.** `Larus marinus` and
   `Larus iona` have one form, and nothing vouches for either. A genus is still true, and a place can't be taken back. Add the species, or set
   `specificEpithet`. [Why](bugs/a-place-stays-after-a-hybrids-sign.md). `TestKnownBugASpeciesThatTheClassificationLacksIsGeneralizedToItsGenus`
-- **A little-known higher name passes for a genus if nothing shows its rank,** as with Scolecida. `--taxon` then finds only the records
-  that name it, with a warning. Import a classification that has it. [Why](whole-taxa.md#what-is-left).
-  `TestKnownBugAHigherNameWithNoSignOfItsRankPassesForAGenus`
 
 ### What a boat at sea doesn't hold
-In each, two atlases give the boat the same data and have different answers, so the search exits 3.
+Two atlases give the boat the same data and have different answers, so the search exits 3.
 
-- **A search by taxon in a kept area can't place a name that is first recorded at sea,** if the classification is too large to be
-  kept unasked. Run `taxa keep` before you sail.
-  [Why](bugs/new-name-ends-a-search-by-taxon.md#still-open). `TestKnownBugANewNameEndsASearchByTaxonInAKeptArea`
-- **A boat that keeps only a filter's matches can't search for a new genus, an oddly numbered new event, or an inner name that is
-  far more common elsewhere.** Keep an area. [Why](bugs/search-within-kept-one-fails.md#still-open).
-  `TestKnownBugAHaulOutsideItsCruisesNumberingIsNotFoundAtSea`
 - **A pending delete of a corrected row by folder version 8 ends the kept queries that match it.** Sync before you upgrade.
   [Why](bugs/upgrade-at-sea-ends-kept-queries.md). `TestKnownBugAnOldDeleteEndsKeptQueriesAtSea`
 
@@ -124,8 +102,6 @@ These are the rarer cases, and the finer points of those in the manual.
 - **Queries don't tell of conflicts.** `get`, `conflicts` and `/api/record` do.
 
 ### Importing
-- **At sea, a file exits 3 if folder version 8 or earlier imported it, and another member rescued that,** unless its records are aboard. Import it in port.
-  [Why](bugs/grown-file-is-refused-at-sea.md).
 - **Importing again after you have undone another member's rescued copy of your import lists conflicts.** Resolve them, or give `--replace`.
 - **An archive has occurrences as its core if a record has no event, or two data sets share one.** An event's measurement is then
   repeated for each record, with its `eventID`. Export each data set by itself.
@@ -146,10 +122,6 @@ These are the rarer cases, and the finer points of those in the manual.
   been written since.
 
 ### Timeouts
-- **`verify --ashore` and `--all-copies` start again if they lose their station.** Reading the same segments again
-  renews no timeout, but doesn't count against it either, or a long check could never finish. One that then gets
-  nowhere ends later by that time. [Why](bugs/a-check-repeats-its-work.md).
-  `TestKnownBugWorkThatACheckRepeatsDoesNotSpendItsTimeout`
 - **A `sync` stays while the second try of its epoch moves,** and so can end late by that time.
 - **A `tag` whose timeout is spent has about a second to tell the stations.** It exits 0 even if none has answered, as
   the tag is saved. It says so, as does `status`, and the next `sync` tells them.

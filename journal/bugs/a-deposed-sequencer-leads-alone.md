@@ -19,4 +19,4 @@ was firm, and asked none of them.
 
 **Test.** `TestDeposal_reachesASequencerThatTheOthersHaveLeft` failed before. The scenario `stalling` expects one more dial.
 
-**Still open.** In seed 1265, two of six stations lead for over 10 s. That was not traced.
+**Still open.** In seeds 377 and 1265, two of six stations lead for over 10 s. That was not traced. `TestKnownBugCrossedDeposalsCanLeaveTwoSequencers`

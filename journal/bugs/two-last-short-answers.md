@@ -22,6 +22,6 @@ and loose accents none. Both doubled the records.
 | Refuse, unless the atlas was created with version 11 or later | Built, and taken out again. A Mac may have handed out any accented name loose, so in an upgraded atlas it stopped each new `Tórshavn-3.csv` or `--dataset Ísafjörður` at sea, for good |
 | **Count and name the rows, unless the atlas was created with version 11 or later** | Chosen. Earlier protocols are refused, so such an atlas has no old ids |
 
-So the doubling stays a [proved limit](../proved-limits.md#tables), but is never silent, and a `revert` ends it. `init` signs one more statement of 66 bytes into the roster.
+So the doubling stays a [known issue](../../README.md#known-issues), but is never silent, and a `revert` ends it. `init` signs one more statement of 66 bytes into the roster.
 That also spares a new atlas the refusal for the ids of folder version 1, which met any row with a date of its own under a dated event.
 `TestImportAtSea_countsRowsThatMayBeUnderOldIDs`

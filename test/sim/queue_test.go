@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/station/epoch"
+	"tidewater/test/knownbug"
 )
 
 // queueUp has each station take some large calls at once. A tenth of the stations are three times slower than the rest.
@@ -74,41 +75,56 @@ func (w *world) hasOneSequencer() bool {
 // Parts of a fleet depose whom they follow, at different times, and some miss what others do.
 func TestCrossedDeposals_endInOneSequencer(t *testing.T) {
 	for seed := range uint64(100) {
-		stations := []int{4, 6, 9, 12}[seed%4]
-		if seed == 0 {
-			stations = 100
-		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := loaded(seed, stations, 100)
-			some := func() []*station {
-				return slices.DeleteFunc(slices.Clone(w.fleet), func(*station) bool { return w.chance(0.5) })
-			}
-			play(t, w, func() {
-				for range 1 + w.dice.IntN(5) {
-					order := w.dice.Perm(stations)
-					heal := w.split(append(slices.DeleteFunc(some(), func(st *station) bool { return st.number == order[0] }), w.fleet[order[1]]), w.fleet, true)
-					w.run(pick(w.dice, 0, 30*time.Second))
-					for _, st := range some() {
-						accuse(st, pick(w.dice, w.fleet...))
-					}
-					w.run(w.between(0, 20*time.Second))
-					heal()
-					w.run(w.between(0, 40*time.Second))
-				}
-				w.run(40 * time.Second) // for streams that have lost a message to break
-				apart := time.Duration(0)
-				for range 120 {
-					if w.run(time.Second); !w.hasOneSequencer() {
-						apart += time.Second
-					}
-					if apart > 10*time.Second {
-						w.violate("stations %v lead", w.leaders())
-					}
-				}
-			})
+			crossDeposals(t, seed)
 		})
 	}
+}
+
+// About one seed in 1,500 shows this, and a change to the machines may move those. So the search begins at one that did.
+// See journal/bugs/a-deposed-sequencer-leads-alone.md.
+func TestKnownBugCrossedDeposalsCanLeaveTwoSequencers(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "stations .* lead", func(t *testing.T) {
+		for seed := range uint64(10_000) {
+			crossDeposals(t, 377+seed)
+		}
+	})
+}
+
+func crossDeposals(t *testing.T, seed uint64) {
+	stations := []int{4, 6, 9, 12}[seed%4]
+	if seed == 0 {
+		stations = 100
+	}
+	w := loaded(seed, stations, 100)
+	some := func() []*station {
+		return slices.DeleteFunc(slices.Clone(w.fleet), func(*station) bool { return w.chance(0.5) })
+	}
+	play(t, w, func() {
+		for range 1 + w.dice.IntN(5) {
+			order := w.dice.Perm(stations)
+			heal := w.split(append(slices.DeleteFunc(some(), func(st *station) bool { return st.number == order[0] }), w.fleet[order[1]]), w.fleet, true)
+			w.run(pick(w.dice, 0, 30*time.Second))
+			for _, st := range some() {
+				accuse(st, pick(w.dice, w.fleet...))
+			}
+			w.run(w.between(0, 20*time.Second))
+			heal()
+			w.run(w.between(0, 40*time.Second))
+		}
+		w.run(40 * time.Second) // for streams that have lost a message to break
+		apart := time.Duration(0)
+		for range 120 {
+			if w.run(time.Second); !w.hasOneSequencer() {
+				apart += time.Second
+			}
+			if apart > 10*time.Second {
+				w.violate("stations %v lead", w.leaders())
+			}
+		}
+	})
 }
 
 func TestDeposal_keepsTheWorkOfLargeEpochs(t *testing.T) {
