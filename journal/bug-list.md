@@ -677,7 +677,7 @@ and that an open one is in the known issues.
 
 | Fixed | No bug | Proved | Open, with a test that is expected to fail | Open, without one |
 |---|---|---|---|---|
-| 49 | 17 | 27 | 60 | 52 |
+| 48 | 17 | 28 | 63 | 49 |
 
 ### The rows: lost data
 | Row | What went wrong | End | Test |
@@ -693,7 +693,7 @@ and that an open one is in the known issues.
 | K9 | A station can claim a copy that it lacks | [Open](bugs/a-station-is-believed.md) | None yet |
 | K10 | Two revoked stations go on taking calls | [Proved](bugs/revocation-that-has-not-arrived.md): a revocation that they have not heard of, or ignore, leaves the same call as any split | None |
 | K11 | A revocation shuts out commits that are under way | [No bug](revocation.md): promise 26 asks for that, and a rescue brings them in | `TestRevokingStopsAMemberAndTheCommitsThatNobodyBuiltOn` |
-| K12 | A commit with no room for its spare has one copy | [Open](disks-what-is-left.md) | None yet |
+| K12 | A commit with no room for its spare has one copy | [Open](disks-what-is-left.md) | `TestKnownBugACommitWithNoRoomForItsSpareDoesNotSurviveDamage` |
 | K192 | On a full disk, nothing notes that commits have left | [Fixed](bugs/no-byte-free-keeps-commits-aboard.md) | `TestUnsent_isNotSaidOfWhatLeftAFullDisk` |
 | K193 | With a damaged `identity`, carried commits are left out | [Fixed](bugs/damaged-identity-strands-commits.md) | `TestLostIdentity_strandsNoCarriedCommit`, `TestLostIdentity_leavesTheRestOfADamagedJournal` |
 | K13 | A copy that never calls loses a tag | [Open](limits-of-recovery.md#a-tag-lapses-for-a-copy-that-has-never-called) | `TestKnownBugATagLapsesForACopyThatHasNeverCalled` |
@@ -729,13 +729,13 @@ and that an open one is in the known issues.
 | K39 | A killed sync's conflicts go uncounted | [Fixed](bugs/two-last-short-answers.md) | `TestASyncThatIsKilledLeavesAllItsRecordsToTheNext` |
 | K194 | A restore of a running station's snapshot passes for a power cut | [Proved](limits-of-freshness.md#a-root-whose-holders-all-go-back-block-by-block), as K178 | `TestKnownBugRollingBackTheDisksOfAllThatHaveARootMakesAStaleOneFresh` |
 | K195 | A station whose clock has jumped answers before it has caught up | [Open](../tools/checker/PROMISES.md#known-exceptions) | None yet |
-| K40 | Two undos leave the undone value | [Fixed](bugs/two-undos-leave-the-undone-value.md) | `TestUndo_OfTwoSidesApartKeepsWhatBothReplaced` |
-| K41 | A put and its undo leave traces in conflicts | [Open](rows-that-hide.md#what-is-left) | None. `test/rowmodel` excuses exactly those traces |
+| K40 | Two undos leave the undone value | [Open](laws-of-undoing.md#other-limits-that-were-looked-at) if a put is undone before its patch. [Two undos that are made apart](bugs/two-undos-leave-the-undone-value.md) are fixed | `TestKnownBugUndoingAPutBeforeItsPatchLeavesThePutsValue`, `TestUndo_OfTwoSidesApartKeepsWhatBothReplaced` |
+| K41 | A put and its undo leave traces in conflicts | [Open](rows-that-hide.md#what-is-left) | `TestKnownBugAPutAndItsUndoEndAConflict` |
 | K42 | A rescued commit on a fork lacks a branch | [Fixed](bugs/new-seeds-of-the-random-histories.md) | `TestARescuedCopyOnAForkIsReverted` |
 | K43 | A record keeps only 3 MiB of undone rows | [Proved](rows-that-hide.md#tried-from-outside) | `TestKnownBugAnEditMissesALargeRowThatWasUndoneLongAgo` |
 | K44 | An edit can show with the wrong undone row | [Open](rows-that-hide.md#what-is-left) | None yet |
 | K45 | Undoing an earlier build's row changes the record under it | [Open](rows-that-hide.md#what-is-left) | `TestKnownBugARowOfAnEarlierBuildLeavesATrace` |
-| K46 | An earlier build's revert doesn't pin the field that it empties | [Open](bugs/four-known-bugs.md) | None yet |
+| K46 | An earlier build's revert doesn't pin the field that it empties | [Proved](laws-of-undoing.md#other-limits-that-were-looked-at): the pin would be in that commit's bytes, which can't change | None |
 | K47 | After an upgrade, a kept species misses names | [Fixed](bugs/short-pause-gives-a-part-of-a-species.md). What exits 3 instead is K132 | `TestSpecies_withAnAccentThatAnEarlierBuildKeptIsSearchedAtSea` |
 | K48 | Records that earlier builds misread stay wrong | [Proved](../CHANGELOG.md): the atlas has the misread values, and not their files. Import those again | None |
 | K49 | An old pending import brings back a removed field | [Open](bugs/upgraded-no-wait-undoes-removal.md) | `TestKnownBugAnOldImportThatIsOnlyHandedOverHasNoConflict` |
@@ -805,7 +805,7 @@ and that an open one is in the known issues.
 | K103 | A hostile station that leads stalls calls for minutes | [Open](../docs/threats.md) | None yet |
 | K104 | A hostile builder can have epochs fail | [Open](../docs/threats.md) | None yet |
 | K105 | A station that is left alone makes no root | [Proved](two-sides.md): it would be a root on one station's word, which promise 54 forbids | `TestALargeCallWaitsAndLosesNothingWhileTheSecondStationCanGetNoSegment` |
-| K106 | A deposed sequencer, or a lone deposer, leads alone | [Open](bugs/a-deposed-sequencer-leads-alone.md) | `TestKnownBugCrossedDeposalsCanLeaveTwoSequencers` |
+| K106 | A deposed sequencer, or a lone deposer, leads alone | [Open](long-queues.md) for a lone deposer. [A deposed sequencer that leads alone](bugs/a-deposed-sequencer-leads-alone.md) is fixed | `TestCrossedDeposals_endInOneSequencer`. What is open has none |
 | K107 | Small syncs among overloaded stations had no end for 94 s | [Open](promise-checker.md#what-broke). The likely cause is gone | None: it shows by chance |
 | K108 | A lost site or a slow station costs large calls too much | [Open](two-sides.md#faults-that-are-dearer) | `TestKnownBugTwoSidesMakeSomeFaultsDearer` |
 | K109 | A lost station holds up calls for 11 s | [Open](bugs/a-loss-costs-more-than-its-targets.md) | `TestKnownBugALossCostsMoreThanItsTargets` |
@@ -836,9 +836,9 @@ and that an open one is in the known issues.
 | K129 | A boat's own `taxa import` ends its kept search | [Open](bugs/swapped-taxa-end-kept-search.md) | `TestKnownBugABoatsOwnPendingTaxaEndItsKeptSearch` |
 | K130 | A boat that keeps only matches can't search for a new genus or haul | [Open](bugs/search-within-kept-one-fails.md#still-open). To keep a digest of all names is a cost, and no proof | `TestKnownBugAHaulOutsideItsCruisesNumberingIsNotFoundAtSea` |
 | K131 | A pending delete of version 8 ends kept queries | [Proved](bugs/upgrade-at-sea-ends-kept-queries.md) | `TestKnownBugAnOldDeleteEndsKeptQueriesAtSea` |
-| K132 | Kept queries exit 3 after a large row's delete, or an upgrade | [Open](rows-that-hide.md#what-is-left) | None yet |
+| K132 | Kept queries exit 3 after a large row's delete, or an upgrade | [Open](rows-that-hide.md#what-is-left). A large row that had just been imported in port did not show it | None yet |
 | K133 | A full cache drops what `sync FILTERS` has fetched | [Fixed](bugs/full-cache-drops-what-sync-fetched.md) | `TestTheDataOfTheLastSyncOutlastsOthersInTheCache` |
-| K205 | A record of over 48 MiB can't be exported, nor one of over 16 imported | [Open](what-is-left-of-files.md) | None yet |
+| K205 | A record of over 48 MiB can't be exported, nor one of over 16 imported | [Open](what-is-left-of-files.md) | `TestKnownBugARecordOfOver48MiBCannotBeExported` |
 | K134 | `revert` undoes nothing once the root before is collected | [Open](../tools/checker/PROMISES.md#known-exceptions) | `TestKnownBugACommandCannotBeRevertedOnceTheRootBeforeItIsCollected` |
 | K199 | A read of a collected merge of a fork exits 3, and not 1 | [Open](bugs/collected-merge-exits-3.md) | None yet |
 | K135 | Needless conflicts | [No bug](proved-limits.md#merging): the sides do differ, and both are kept | `TestRootlessSheet_AtSeaKeepsBothAndCountsWhatItCannotJudge` |
@@ -1250,6 +1250,9 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `a-redo-leaves-out-a-put` | An undo and its redo lose a put, or a side of a conflict | the laws of undoing | [Fixed](bugs/a-redo-leaves-out-a-put.md) |
 | `flawed-position-publishes-the-haul` | A protected record's haul is published exact if its position has a flaw | clients and connectors | [Fixed](bugs/a-flawed-position-publishes-the-haul.md) |
 | `a-place-stays-after-a-higher-taxon` | A generalized name keeps a place after a higher taxon, or as its first word | clients and connectors | [Fixed](bugs/a-place-stays-after-a-higher-taxon.md) |
+| `two-undos-empty-a-field` | Undoing two concurrent edits leaves their field empty | the laws of undoing | [Open in part](bugs/two-undos-empty-a-field.md) |
+| `a-rolling-log-still-loses-a-row` | A rolling log loses its oldest row once the new day has begun | trial of the last fixes | [Fixed](bugs/a-later-row-takes-a-gone-rows-id.md) |
+| `a-place-stays-before-a-taxon` | A generalized name keeps a place before a taxon | trial of the last fixes | [Fixed](bugs/a-place-stays-after-a-higher-taxon.md) |
 | `a-history-fills-its-asker` | A `history` of some hundreds of MB takes the peer that asks for it past 700 MiB | limits | [Fixed](bugs/history-of-a-large-record-exhausts-a-station.md#the-asker) |
 | `swap-between-roots-ends-exports` | After a swap between boats on different roots, a kept area can't be exported | links | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
 | `another-laptops-journal-hides-a-commit` | A synced drive that keeps one laptop's packs and the other's journal leaves a saved record out of the head | orders of work on a synced drive | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md#after-both-have-collected) |
@@ -1264,3 +1267,6 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `wt-joins-two-types` | `WT` is added to `wt`, and `NO. OF EGGS` is left out of `no. of eggs` | trial of the fixes to answers | [Fixed](bugs/a-short-word-splits-a-type.md) |
 | `an-export-is-imported-by-half` | An edited CSV with its origins beside it is committed in part | trial of the fixes to answers | [Fixed](a-backup-of-the-records.md#the-same-for-other-formats) |
 | `an-exports-import-drops-dataset` | Such a CSV's import drops `--dataset`, and an embargo then misses it | trial of the fixes to answers | [Fixed](a-backup-of-the-records.md#the-same-for-other-formats) |
+| `export-at-sea-waits` | At sea, an export with origins waits out its timeout | trial of the fixes to answers | [Fixed](bugs/export-at-sea-waits.md) |
+| `namesakes-without-positions-are-refused` | Two sites with a quadrat 1 and no positions are refused as one split event | trial of the fixes to answers | [Fixed](bugs/moved-haul-is-found-in-part.md) |
+| `a-summary-of-lists-is-no-json` | A list with an accent after an escape gives a line of `summary` that is no JSON | trial of the fixes to answers | [Fixed](bugs/one-name-in-many-spellings.md) |
