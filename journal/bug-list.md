@@ -805,7 +805,7 @@ and that an open one is in the known issues.
 | K103 | A hostile station that leads stalls calls for minutes | [Open](../docs/threats.md) | None yet |
 | K104 | A hostile builder can have epochs fail | [Open](../docs/threats.md) | None yet |
 | K105 | A station that is left alone makes no root | [Proved](two-sides.md): it would be a root on one station's word, which promise 54 forbids | `TestALargeCallWaitsAndLosesNothingWhileTheSecondStationCanGetNoSegment` |
-| K106 | A deposed sequencer, or a lone deposer, leads alone | [Open](long-queues.md) for a lone deposer. [A deposed sequencer that leads alone](bugs/a-deposed-sequencer-leads-alone.md) is fixed | `TestCrossedDeposals_endInOneSequencer`. What is open has none |
+| K106 | A deposed sequencer, or a lone deposer, leads alone | [Open](two-sides.md) for a lone deposer. [A deposed sequencer that leads alone](bugs/a-deposed-sequencer-leads-alone.md) is fixed | `TestCrossedDeposals_endInOneSequencer`. What is open has none |
 | K107 | Small syncs among overloaded stations had no end for 94 s | [Open](promise-checker.md#what-broke). The likely cause is gone | None: it shows by chance |
 | K108 | A lost site or a slow station costs large calls too much | [Open](two-sides.md#faults-that-are-dearer) | `TestKnownBugTwoSidesMakeSomeFaultsDearer` |
 | K109 | A lost station holds up calls for 11 s | [Open](bugs/a-loss-costs-more-than-its-targets.md) | `TestKnownBugALossCostsMoreThanItsTargets` |
