@@ -8,6 +8,7 @@ import (
 	"tidewater/test/knownbug"
 )
 
+//test:norace
 func TestKnownBugARecordOfOver48MiBCannotBeExported(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, `record "a" larger`, func(t *testing.T) {
