@@ -677,7 +677,7 @@ and that an open one is in the known issues.
 
 | Fixed | No bug | Proved | Open, with a test that is expected to fail | Open, without one |
 |---|---|---|---|---|
-| 48 | 17 | 28 | 63 | 49 |
+| 49 | 17 | 28 | 63 | 48 |
 
 ### The rows: lost data
 | Row | What went wrong | End | Test |
@@ -812,8 +812,8 @@ and that an open one is in the known issues.
 | K110 | Losing the sequencer's site costs over 10 s | [Open](faults-on-real-machines.md) | None: only real machines show it |
 | K111 | Calls wait after a heal, or for a replay | [Open](../tools/checker/PROMISES.md#known-exceptions) | None yet |
 | K112 | An edit of a record that the root has wrong exits 3 | [Open](bugs/a-wrong-base-stops-edits.md) | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
-| K113 | At 2.4 kbit/s, a boat's dials fill its link | [Open](any-link.md#waits-follow-the-link) | None: it shows by chance |
-| K114 | `sync --max-bytes` never finishes | [Open](what-a-call-costs.md) if the list of a kept query's matches doesn't fit. [Four other ways](what-a-cut-sync-keeps.md) are fixed | `TestLimitedSyncsFinishARefresh`. What is open has none |
+| K113 | At 2.4 kbit/s, a boat's dials fill its link | [Fixed](bugs/dials-jam-a-thin-link.md) | `TestABoatThatHearsNoStationPacesItsSYNs` |
+| K114 | `sync --max-bytes` never finishes | [Open](what-a-call-costs.md) if the list of a kept query's matches doesn't fit. [Four other ways](what-a-cut-sync-keeps.md) and [two more](bugs/limited-syncs-that-never-ended.md) are fixed | `TestLimitedSyncsFinishARefresh`. What is open has none |
 | K115 | While stations fall silent, a command takes several timeouts | [Open](one-timeout-for-a-silent-station.md#still-open) | `TestKnownBugManyBriefTriesRenewATimeout` |
 | K116 | A starved `repair` exits late | [Open](bugs/starved-repair-exits-late.md) | `TestKnownBugAStarvedRepairExitsLate` |
 | K117 | A rescue of several authors waits out its timeout | [Open](bugs/rescue-waits-out-its-timeout.md) | `TestKnownBugARescueOfTwoAuthorsWaitsOutItsTimeout` |
@@ -1267,6 +1267,14 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `wt-joins-two-types` | `WT` is added to `wt`, and `NO. OF EGGS` is left out of `no. of eggs` | trial of the fixes to answers | [Fixed](bugs/a-short-word-splits-a-type.md) |
 | `an-export-is-imported-by-half` | An edited CSV with its origins beside it is committed in part | trial of the fixes to answers | [Fixed](a-backup-of-the-records.md#the-same-for-other-formats) |
 | `an-exports-import-drops-dataset` | Such a CSV's import drops `--dataset`, and an embargo then misses it | trial of the fixes to answers | [Fixed](a-backup-of-the-records.md#the-same-for-other-formats) |
+| `many-queries-at-once-exhaust-memory` | 300 plain queries at once take a peer past 1,600 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `parquet-imports-at-once-exhaust-memory` | Four Parquet imports at once take a peer to 1,285 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `a-stalled-upload-blocks-other-commits` | Two clients that stall in large JSON bodies hold up all other large ones | trial of the fixes | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `max-bytes-never-gets-past-a-large-leaf` | `sync --max-bytes` never ends if a leaf is over the limit | operator's tools | [Fixed](bugs/limited-syncs-that-never-ended.md) |
+| `max-bytes-never-gets-the-shared-tags` | `sync --max-bytes` never ends after many new shared tags | operator's tools | [Fixed](bugs/limited-syncs-that-never-ended.md) |
+| `dry-run-downloads-the-shared-tags` | `sync --dry-run` fetches all new shared tags, and foretells none | operator's tools | [Fixed](bugs/limited-syncs-that-never-ended.md) |
+| `small-limits-cost-over-twice` | Syncs under a small limit can take six times the bytes of one | the property of links | [Open](bugs/limited-syncs-that-never-ended.md#what-is-left) |
+| `dials-jam-a-thin-link` | At 2.4 kbit/s, a serving boat's dials fill its link, and its first call exits 3 | the benchmark | [Fixed](bugs/dials-jam-a-thin-link.md) |
 | `export-at-sea-waits` | At sea, an export with origins waits out its timeout | trial of the fixes to answers | [Fixed](bugs/export-at-sea-waits.md) |
 | `namesakes-without-positions-are-refused` | Two sites with a quadrat 1 and no positions are refused as one split event | trial of the fixes to answers | [Fixed](bugs/moved-haul-is-found-in-part.md) |
 | `a-summary-of-lists-is-no-json` | A list with an accent after an escape gives a line of `summary` that is no JSON | trial of the fixes to answers | [Fixed](bugs/one-name-in-many-spellings.md) |
