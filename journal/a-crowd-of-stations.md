@@ -94,3 +94,5 @@ but the two builds were not compared on the same cores.
 
 ## Tests
 `TestCrowd_*` in `test/e2e/station`, `TestMirror`, `TestBorrow`, `TestTwoRootsOfOneLineAreComparedWithoutTheirLogs` and `TestWorthCollecting`. No fault test was changed.
+
+**No test is expected to fail for this,** as the silent sequencer and the slow catching up showed only among thousands of real boats.

@@ -72,3 +72,4 @@ The new rows alone, twice, are about 350 MB of that, and the corrections about 1
   A leaf without its shortcut also differs from what its builders have listed, and so is read.
 - **Three copies** would halve them. That is [the operator's choice](four-copies.md).
 
+**No test is expected to fail for this,** as the wait for two lagging stations shows only under a real load.

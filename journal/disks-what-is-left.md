@@ -10,3 +10,5 @@ None of these was changed. Each was weighed by reading the code, and no other de
 | A folder doesn't open if no sector of one pack can be read | That can't be told from a disk that is away for a moment. To open would report notes as lost and go back to an older head, which a read a minute later can't undo. Deleting the file gives it up |
 | A station checks only an XXH3 fingerprint of nodes that it built itself | It hashed those very bytes as it wrote them, so the fingerprint only has to catch decay. What it sends is hashed by whoever reads it. To hash all again would cost speed in every epoch |
 | Without `/dev/shm`, each command is a new writer, and pending commits grow with their square | A commit's parent names every pending writer, and is hashed. To go on with a writer, a folder must prove that it is no copy or restored image, which nothing on its own disk can. macOS and Windows would each need their own volatile store, and neither was at hand to test |
+
+`TestKnownBugABackupOverABoatDestroysItsNewerCommits` shows the first, and `TestKnownBugACommitWithNoRoomForItsSpareDoesNotSurviveDamage` the third.

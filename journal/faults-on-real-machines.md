@@ -71,3 +71,5 @@ Among 250, an idle sequencer's core was half full, mostly in the kernel. So in s
 every third second, and followers seldom ping a sequencer that pings them. By counting, that is a third fewer packets when idle and half in an
 epoch. **A second run showed no clear gain:** it had 4,000 to 10,000 segments a second each way before the burst, against 6,000 to 10,000, and still 30% of the core
 in the kernel. Neither run was wholly idle then. Fewer pulses would delay benching by about 1.5 s. Gathering them at one station of each site was not built.
+
+**No test is expected to fail for this,** as the cost of losing the sequencer's site was seen only on real machines.

@@ -57,3 +57,5 @@ Of the last ten calls, three waited longest in their query, two in their upload,
 - **Four stations were benched for a thin link with no fault of theirs,** three in the load and one 4 s after the heal. 137 connections were found dead in the 9 s after that heal, and their unsent bytes would look like a thin link.
   One of the three was also the late job's owner, so its machine may really have been ailing.
 - **While 250 stations joined within a minute, 29 were taken for down** for a moment. No call was waiting.
+
+**No test is expected to fail for this,** as the benchings and the late job showed only on real machines.

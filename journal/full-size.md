@@ -111,3 +111,5 @@ All stations were restarted in the middle of one burst, by a slip. Its calls set
 [Long queues](long-queues.md) has the causes. Their fixes have run only in the simulator.
 
 **A wrong guess:** from reading the code, the crowd at one group was put down to each job reading the logs of its runs' bases. Counting showed no such request.
+
+**No test is expected to fail for this,** as the wait of the last of 3,750 boats shows only on real machines.

@@ -88,3 +88,5 @@ Only the first has many boats to a station, as the target of 3 assumes. In the o
 
 ## Tests
 `TestOnBeat`, `TestTicksOnTheBeatKeepTheirPace`, `TestDelivery_looksOnlyAtWhatMoves`, `TestServedWithin`, `TestServing_allocatesNothing` and `TestNoneLost`. No test was changed.
+
+**No test is expected to fail for this,** as the missed targets show only on hundreds of real machines.

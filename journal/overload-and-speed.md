@@ -110,3 +110,5 @@ We had expected more overlap to be the cure, and it lost each time. We had also 
 5. **In a loss of power, a group's last custodian is the hot spot** for all who need its segments.
 
 Next we would refer boats to the builders of new segments, send the orders for the indexes sooner, and have a lone custodian make a lost share again itself.
+
+**No test is expected to fail for this,** as the missed targets show only on hundreds of real machines.

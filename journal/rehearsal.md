@@ -151,3 +151,5 @@ Every later burst cost a third more CPU than the first, as in the run before. De
 
 The stations' logs were not fetched, so none of these can be traced. **We can't rule out that the new code made the second and third worse.** Trains of packets act only from 100 stations on, and no fault test has them.
 The next run should begin with the paused sequencer and the steady load, on a fresh fleet.
+
+**No test is expected to fail for this,** as the bound on calls a minute shows only on hundreds of real machines.

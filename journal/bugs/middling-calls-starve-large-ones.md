@@ -18,3 +18,5 @@ Without that last rule, on a very busy machine, the lag stayed at 74 to 84 s, an
 
 **Not explained.** After that run `all_copies` was still false 200 s after the last call, although `verify --all-copies` then passed. The stations were collecting, and may have been
 reading copies that no builder had vouched for. No run of the earlier build got that far.
+
+**No test is expected to fail for this,** as the slow large calls and the late `all_copies` show only under a real load.

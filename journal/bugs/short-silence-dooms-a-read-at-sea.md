@@ -14,3 +14,5 @@
 If those trees lack the area, that read exits 3, and works when it is repeated after the silence.
 
 **Tests.** `TestNeighboursCommit_IsReadAfterAShortSilence`, `TestNeighboursCommit_IsReadAfterAVainSearch`.
+
+**No test is expected to fail for this,** as what is left turns on a silence that ends at one moment.

@@ -16,3 +16,5 @@ rules out, and spells them [as it does types](cobalt-replaces-carbon-monoxide.md
 about 6 s for a silent station, as other checks do, before it answers from what is aboard.
 
 **Test.** `TestUnitsAreCheckedAmongJustTheValuesThatAreCompared`.
+
+**No test is expected to fail for this,** as the wait of 6 s is a time on the clock.

@@ -12,3 +12,5 @@
 
 **What remains.** At sea, or beside an edit that is still pending elsewhere, the row is written and the differences are listed conflicts, as for any row whose record is not aboard.
 A trace that stays idle behind the values it agrees with would spare those. It was not built, as the ledger, rescues and reverts would all have to learn a new kind of row.
+
+`TestKnownBugARowThatAgreesAtSeaRevivesADeletedRecord` shows that.
