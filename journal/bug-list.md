@@ -1024,3 +1024,4 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `export-at-sea-waits` | At sea, an export with origins waits out its timeout | trial of the fixes to answers | [Fixed](bugs/export-at-sea-waits.md) |
 | `namesakes-without-positions-are-refused` | Two sites with a quadrat 1 and no positions are refused as one split event | trial of the fixes to answers | [Fixed](bugs/moved-haul-is-found-in-part.md) |
 | `a-summary-of-lists-is-no-json` | A list with an accent after an escape gives a line of `summary` that is no JSON | trial of the fixes to answers | [Fixed](bugs/one-name-in-many-spellings.md) |
+| `review-says-a-corrector-added-the-records` | After a revert, `review` counts the records that a correction has kept as added by the corrector | the page | [Fixed](bugs/review-blames-an-edit-that-beat-a-delete.md) |

@@ -9,4 +9,7 @@ third had added it, and made the breach.
 
 **Fix.** A patch gives the record back to whoever added it, as a revert does. It costs nothing.
 
-**Test.** `TestReviewCountsARecordThatAPatchHasSavedForWhoeverAddedIt`.
+The test of the page found the same after a revert: a record that stayed for the sake of a correction counted as added by the corrector,
+as the undone put was left out of the replay.
+
+**Test.** `TestReviewCountsARecordThatAPatchHasSavedForWhoeverAddedIt`, `TestReviewCountsARecordThatARevertHasLeftForWhoeverAddedIt`.

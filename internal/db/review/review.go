@@ -78,7 +78,11 @@ func HandIns(ctx context.Context, db *atlas.DB, q Query) ([]HandIn, error) {
 		if len(edits) > 1 {
 			authors = authorsOf(d.Before, edits, isRevert)
 			standing := slices.DeleteFunc(slices.Clone(edits), func(e edit) bool { return cancelled[e.commit] })
-			maps.Copy(authors, authorsOf(d.Before, standing, isRevert)) // the others count only for what a revert has left
+			own := authorsOf(d.Before, standing, isRevert)
+			if !slices.ContainsFunc(standing, func(e edit) bool { return e.whole }) { // a patch adds no record
+				delete(own, alive)
+			}
+			maps.Copy(authors, own) // the others count only for what a revert has left
 		}
 		count(d, q.Rules, func(c cell) *HandIn {
 			commit, known := authors[c]

@@ -91,6 +91,30 @@ func TestReviewCountsARecordThatAPatchHasSavedForWhoeverAddedIt(t *testing.T) {
 	}
 }
 
+func TestReviewCountsARecordThatARevertHasLeftForWhoeverAddedIt(t *testing.T) {
+	t.Parallel()
+	f := NewFleet(t, 1, 4)
+	station, auk, skua := f.Stations[0], f.Join("boat"), f.Join("boat")
+	since := station.MustSync().Root
+	added := auk.MustCommit(PutA(`"count":1,"sex":"male"`), Put(1))
+	auk.MustSync()
+	skua.MustSync()
+	skua.MustCommit(SetA(`"count":2`))
+	skua.MustSync()
+	station.MustSync()
+	Must(station.Revert(Patient, RevertOptions{Root: added}))
+	station.MustSync()
+	got := map[string]string{}
+	for _, h := range Must(station.Review(Patient, since)).HandIns {
+		got[h.Peer] = fmt.Sprint(h.Added, h.Changed, h.Removed)
+	}
+	adder, _ := auk.Member()
+	corrector, _ := skua.Member()
+	if got[adder] != "1 0 0" || got[corrector] != "0 1 0" {
+		t.Errorf("added, changed and removed are %s for the put, and %s for the patch", got[adder], got[corrector])
+	}
+}
+
 func TestReviewCountsNothingForADeleteOfARecordThatIsBack(t *testing.T) {
 	for name, edit := range map[string]string{"patched": SetA(`"depth":null`), "put": PutA(`"count":1`)} {
 		t.Run(name, func(t *testing.T) {
