@@ -677,7 +677,7 @@ and that an open one is in the known issues.
 
 | Fixed | No bug | Proved | Open, with a test that is expected to fail | Open, without one |
 |---|---|---|---|---|
-| 49 | 17 | 28 | 63 | 48 |
+| 49 | 17 | 28 | 65 | 46 |
 
 ### The rows: lost data
 | Row | What went wrong | End | Test |
@@ -753,7 +753,7 @@ and that an open one is in the known issues.
 ### The rows: security
 | Row | What went wrong | End | Test |
 |---|---|---|---|
-| K60 | `publish` gives a place away in free text, or by the hauls around it | [Open](../docs/publishing.md#what-it-can-still-give-away) for credits and other hauls. [A record's own fields](bugs/free-text-in-a-kept-field-gives-the-place.md) are fixed | `TestAGeneralizedRecordKeepsOnlyPlainValues`. What is open has none |
+| K60 | `publish` gives a place away in free text, or by the hauls around it | [Open](../docs/publishing.md#what-it-can-still-give-away) for credits and other hauls. [A record's own fields](bugs/free-text-in-a-kept-field-gives-the-place.md) are fixed | `TestKnownBugTheHaulsAroundAProtectedOneAreExact`, `TestAGeneralizedRecordKeepsOnlyPlainValues` |
 | K61 | A misspelt name or a bare genus is published exact | [Fixed](bugs/nearly-named-skate-is-published-exact.md). A record that shows nothing of its taxon or data set can't be told from any other | `TestWhatMayBeTheTaxonIsProtected`, `TestWhatMayBeOfTheDatasetIsWithheld` |
 | K62 | `publish` only warns of what it exposes | [Fixed](bugs/publication-points-out-a-protected-haul.md): it refuses | `TestExposureIsRefusedOrTold` |
 | K63 | A boat believes its station's conflicts and log | [Open](bugs/a-station-is-believed.md) | `TestKnownBugABoatBelievesAHostileStationThatASyncHasNoConflicts` |
@@ -761,7 +761,7 @@ and that an open one is in the known issues.
 | K196 | The remedy counted stations, where witnesses go by sites | [Fixed](one-gate.md#two-shared-witnesses) | `TestStatusSaysWhatTheWitnessesWithstand` |
 | K66 | A hostile sequencer uses the ballot of a lost disk | [Open](../docs/threats.md) | None yet |
 | K67 | One of three witnesses gives a shared tag two roots | [Open](the-seal.md#three-or-five-witnesses) | `TestKnownBugAHostileStationAndOneThatItMisleadsGiveATagASecondRoot` |
-| K68 | One station can delete any shared tag | [Open](../docs/threats.md) | None yet |
+| K68 | One station can delete any shared tag | [Open](../docs/threats.md) | `TestKnownBugOneStationCanDeleteAnothersSharedTag` |
 | K69 | A used token makes a second station | [Open](chain-of-warrants.md#what-is-left) | `TestKnownBugAHostileWitnessOfThreeMakesAStationWithOneThatMissedAJoin` |
 | K70 | A used token passes at a peer that lists only a hostile station | [Open](../docs/threats.md) | None yet |
 | K71 | A used token passes at a boat that sailed earlier | [Open](chain-of-warrants.md#what-is-left) | `TestKnownBugABoatAtSeaServesAThiefOnTheWordOfAStationsThief` |
@@ -813,7 +813,7 @@ and that an open one is in the known issues.
 | K111 | Calls wait after a heal, or for a replay | [Open](../tools/checker/PROMISES.md#known-exceptions) | None yet |
 | K112 | An edit of a record that the root has wrong exits 3 | [Open](bugs/a-wrong-base-stops-edits.md) | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
 | K113 | At 2.4 kbit/s, a boat's dials fill its link | [Fixed](bugs/dials-jam-a-thin-link.md) | `TestABoatThatHearsNoStationPacesItsSYNs` |
-| K114 | `sync --max-bytes` never finishes | [Open](what-a-call-costs.md) if the list of a kept query's matches doesn't fit. [Four other ways](what-a-cut-sync-keeps.md) and [two more](bugs/limited-syncs-that-never-ended.md) are fixed | `TestLimitedSyncsFinishARefresh`. What is open has none |
+| K114 | `sync --max-bytes` never finishes | [Open](what-a-call-costs.md) if the list of a kept query's matches doesn't fit. [Four other ways](what-a-cut-sync-keeps.md) and [two more](bugs/limited-syncs-that-never-ended.md) are fixed. 20,000 new matches under a limit of 20 kB did not show it, and took 96 syncs | `TestLimitedSyncsFinishARefresh`. What is open has none |
 | K115 | While stations fall silent, a command takes several timeouts | [Open](one-timeout-for-a-silent-station.md#still-open) | `TestKnownBugManyBriefTriesRenewATimeout` |
 | K116 | A starved `repair` exits late | [Open](bugs/starved-repair-exits-late.md) | `TestKnownBugAStarvedRepairExitsLate` |
 | K117 | A rescue of several authors waits out its timeout | [Open](bugs/rescue-waits-out-its-timeout.md) | `TestKnownBugARescueOfTwoAuthorsWaitsOutItsTimeout` |
@@ -840,7 +840,7 @@ and that an open one is in the known issues.
 | K133 | A full cache drops what `sync FILTERS` has fetched | [Fixed](bugs/full-cache-drops-what-sync-fetched.md) | `TestTheDataOfTheLastSyncOutlastsOthersInTheCache` |
 | K205 | A record of over 48 MiB can't be exported, nor one of over 16 imported | [Open](what-is-left-of-files.md) | `TestKnownBugARecordOfOver48MiBCannotBeExported` |
 | K134 | `revert` undoes nothing once the root before is collected | [Open](../tools/checker/PROMISES.md#known-exceptions) | `TestKnownBugACommandCannotBeRevertedOnceTheRootBeforeItIsCollected` |
-| K199 | A read of a collected merge of a fork exits 3, and not 1 | [Open](bugs/collected-merge-exits-3.md) | None yet |
+| K199 | A read of a collected merge of a fork exits 3, and not 1 | [Open](bugs/collected-merge-exits-3.md). One try, at a station that had been told of the merge, did not show it | None yet |
 | K135 | Needless conflicts | [No bug](proved-limits.md#merging): the sides do differ, and both are kept | `TestRootlessSheet_AtSeaKeepsBothAndCountsWhatItCannotJudge` |
 | K136 | Some sound input is refused | [Open](bugs/grown-file-is-refused-at-sea.md) for a file whose old import was rescued. The others [could be read two ways](testing-from-outside.md) | `TestSplitRows_amongShortOnes`. What is open has none |
 | K137 | On a full disk, a query can't merge two roots | [Open](bugs/full-disk-stops-a-query.md) if they differ much | `TestKnownBugADiskWithNoByteFreeCannotMergeTwoLargeRoots` |

@@ -68,3 +68,16 @@ func TestLostBuilder_failsNoEpoch(t *testing.T) {
 		})
 	}
 }
+
+// About one loss of the sequencer in 400 shows this, and a change to the machines may move those. So the search begins at seeds that did.
+func TestKnownBugALossCanHoldUpCallsForOverAMinute(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a call at another station was not answered", func(t *testing.T) {
+		for draw := range uint64(200) {
+			for at := 14500 * time.Millisecond; at < 20*time.Second; at += time.Second / 2 {
+				w := loaded(uint64(at)+21+draw, 9, 400)
+				play(t, w, func() { loseOne(w, w.fleet[0], losses["stopped"], at) })
+			}
+		}
+	})
+}

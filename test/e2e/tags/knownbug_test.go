@@ -23,3 +23,17 @@ func TestKnownBugACommandCannotBeRevertedOnceTheRootBeforeItIsCollected(t *testi
 		}
 	})
 }
+
+func TestKnownBugOneStationCanDeleteAnothersSharedTag(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the tag gives", func(t *testing.T) {
+		f := NewFleet(t, 3, 5)
+		f.Load(20)
+		Must(f.Join("boat").ShareTag(Patient, "paper", f.Loaded))
+		f.AwaitAllCopies()
+		_ = f.Stations[2].UnshareTag(Patient, "paper") // a refusal is what is wanted
+		if _, err := f.Stations[2].Ask(Patient, Query{Root: "paper"}); err != nil {
+			t.Errorf("the tag gives %v", err)
+		}
+	})
+}
