@@ -955,3 +955,29 @@ These changed after that reading, and each had a reader who did not write it.
 | `uncopiedFleet`, for four tests of lost builders | Yes. It loses the pair that built most together, where it chose the twin by custody and sometimes lost nothing. The edits, limits and checks are the same |
 | `copyWithATag` | Yes. It now waits until the station has let its epochs go. `all_copies` comes a tick sooner than it did, so an epoch still held the root, and two tests of known bugs passed. The tests that want the root kept could have passed for that reason too. |
 | `TestDelivery_looksOnlyAtWhatMoves` | Yes, for idle connections, as a mutant shows. It would no longer notice a call that pings all others. It failed once under load, with two connections looked at where it wanted one. A call returns before its stream has ended, so presumably another's last frame came late. It now allows another connection only if bytes have moved on it |
+
+## After `8e119f03`
+The reader wrote none of these changes, and read every test that had lost a line or gained one inside an older case. No limit, timing or seed was loosened, and no older test got a skip or a retry.
+**Two tests had their workload changed after a failure.** No promise has changed: `docs/promises.md` is the same, and the full list differs in one link.
+
+| Test | As strict as before? |
+|---|---|
+| `TestABusyStationRefersNewQueries…` | **No.** What it counts is now a fetch to the end, and the query after that reads the boat's own store. So nothing shows that a *query's* parcel is kept for the next boat, and the product [does drop one](flaky-tests.md#after-8e119f03) now and then. Such a fetch takes any order, so `TestParcelsInOrder/referred` no longer has its parcels in order |
+| `TestACollectionDoesNotWalkTheRoots…` | **Its limit is the same, but it now runs only the case that meets it.** The first collection reads 402 chunks if it expires the loaded root, and otherwise 341, of which the later 118 are over a third. It still catches a later one that walks the roots |
+| `TestAllCopies_AskersShareARollCall` | Yes. It waits for the heartbeats first, has the same bound on the plain roll, and now bounds the busy one too. It no longer meets a station that has just learned a root |
+| `TestDelivery_looksOnlyAtWhatMoves` | Yes. It waits for the write to return, and then wants the same |
+| `TestCrossedDeposals…` | Stricter: the three seeds that failed |
+| The laws of undoing | Stricter. Long histories now keep "redo", "redo all" and "apart", and each history that broke one is an ordinary case. What they newly excuse is only of the new law "whole" |
+| `test/editmodel` | It mirrors the new rules of reverts, so it is no independent witness of them |
+| `TestKnownBug…` of a silent neighbour, a dry run, formulas, digits, and a row that is mended in two things | Yes. Each successor has the same steps, and wants the right answer or a refusal. The last one's known bug goes on with another row |
+| Three of names in many spellings | Yes. `TestSummary_joinsWhatFiltersJoin` and `TestSpecies_isFoundInEverySpelling` have their cases and more, and allow no refusal |
+| That of a species with an accent that an earlier build kept | Yes, with another set-up. The boat now has that build's note of the kept query, which the old test left out. It wants the record, and the exact warning |
+| `unjudged.txtar`, and the known bug of a particle | Yes. They use a particle that no list has, and the old one must now be found |
+| `TestOddCharacters…`, deleted | Its subject is gone |
+| `TestCSVExport_StartsNoFormula`, `TestAGeneralizedNameKeepsNoWord…` | Stricter |
+| The page's tests of undoing | Yes. An undo that is refused no longer asks first, and they want the same errors. `handins` wants a new count as exactly as the old |
+| `TestAFlawedPositionIsShared` | It is new. A record that must stay exact got another latitude, as one that shares a coordinate with a flawed position is now hidden |
+| Those that clone a disk, and the rest | Yes. Only types, signatures and stand-ins have changed |
+
+Eight tests of known bugs had stood among the proved limits or the chosen behaviour, on grounds that were only a cost. They are known issues again, and [the list](bug-list.md#the-205-rows-that-were-known-at-30dd7ed6) says why.
+The reader's one change to an older test gave the loss of power in `TestOverload_rootsKeepComing` a name, for a known bug to share.
