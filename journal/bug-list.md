@@ -5,10 +5,10 @@ The test of an open bug is expected to fail. [The known issues](../README.md#kno
 
 | | Fixed | Partly fixed | Open |
 |---|---|---|---|
-| Reproduced at `d98252e2` | 145 | 7 | 0 |
-| Found since | 258 | 14 | 23 |
+| Reproduced at `d98252e2` | 146 | 6 | 0 |
+| Found since | 272 | 8 | 15 |
 | The page | 27 | 0 | 0 |
-| From the documents, and not above | 51 | 30 | 30 |
+| From the documents, and not above | 57 | 28 | 26 |
 
 ## Reproduced at `d98252e2`
 Each group has its worst first.
@@ -671,7 +671,7 @@ These were compiled by reading `d98252e2`. An open one that has no test has not 
 
 ## The 205 rows that were known at `30dd7ed6`
 That list was gathered from the documents, the journal and the tests. Its numbers are not those of the table above.
-Each row's end was read from the journal and the tests, and only the rows with a test were run again. A row is open if any part of it is.
+Each row's end was read from the journal and the tests. One without a test was not run again, unless it says so. A row is open if any part of it is.
 *No bug* means that it breaks no promise and gives no wrong answer. `TestRowsOfKnownBugs` checks that each row is here, that its tests exist,
 and that an open one is in the known issues.
 
@@ -914,12 +914,12 @@ and that an open one is in the known issues.
 
 ## Since `30dd7ed6`
 A bug is called fixed here if its reproduction passes. Its account names the test, and says what is left of its kind.
-The tables above are as they were at that commit. [The wrong answers that were known then](what-is-left-of-answers.md) have a table of their own.
+The tables above, but for the 205 rows, are as they were at that commit. [The wrong answers that were known then](what-is-left-of-answers.md) have a table of their own.
 
-| | Fixed | Open |
-|---|---|---|
-| Reproduced at `30dd7ed6` | 200 | 0 |
-| Found since | 71 | 8 |
+| | Fixed | Proved | Open, in whole or part |
+|---|---|---|---|
+| Reproduced at `30dd7ed6` | 200 | 0 | 0 |
+| Found since | 120 | 1 | 5 |
 
 ### Reproduced at `30dd7ed6`: edits
 | Bug | What goes wrong | Found by | State |
@@ -1200,11 +1200,11 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `same-table-loses-an-apostrophe-after-an-upgrade` | After the upgrade the same table changes its records and doubles one, as its own apostrophes are taken for guards | trial of the fixes to edits | [Fixed](bugs/same-table-loses-an-apostrophe-after-an-upgrade.md) |
 | `undone-rescue-revives-a-deleted-record` | The revert of a rescue no longer gives back the records as they were: a record that the station had deleted is alive | trial of the fixes to edits | [Fixed](bugs/undone-rescue-revives-a-deleted-record.md) |
 | `export-from-a-neighbour-fails-at-sea` | At sea, a search that a neighbour can answer fails because one of its checks needs a station | trial of the fixes to disks, links and answers | [Fixed](bugs/export-from-a-neighbour-fails-at-sea.md) |
-| `swap-between-two-roots-ends-exports` | A swap between boats that sailed on different roots still ends exports of a kept area | trial of the fixes to disks, links and answers | Open |
+| `swap-between-two-roots-ends-exports` | A swap between boats that sailed on different roots still ends exports of a kept area | trial of the fixes to disks, links and answers | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
 | `synced-drive-ends-a-kept-area-at-sea` | After a synced drive's conflict, an area that both laptops keep can't be read at sea | trial of the fixes to disks, links and answers | [Open](bugs/synced-drive-ends-a-kept-area-at-sea.md) |
 | `synced-drive-still-drops-a-synced-record` | After a synced drive's conflict, a laptop's head still goes back behind its own sync | trial of the fixes to disks, links and answers | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md) |
 | `tagged-root-unreadable-at-sea-after-an-upgrade` | After an upgrade, a kept species can't be read at sea at a tagged root | trial of the fixes to disks, links and answers | [Fixed](bugs/tagged-root-unreadable-at-sea-after-an-upgrade.md) |
-| `a-carried-commit-fails-syncs-after-a-restore` | After a restore, a boat that carries a younger boat's commit can't sync until the loss is accepted | trial of the fixes to the shore | Open |
+| `a-carried-commit-fails-syncs-after-a-restore` | After a restore, a boat that carries a younger boat's commit can't sync until the loss is accepted | trial of the fixes to the shore | [Open](one-gate.md#cost) |
 | `an-accepted-loss-comes-back-after-the-upgrade` | A loss that was accepted with 30dd7ed6 comes back after the upgrade, and spreads to the whole fleet | trial of the fixes to the shore | [Fixed](bugs/an-accepted-loss-comes-back-after-the-upgrade.md) |
 | `retire-hides-the-doubt-if-the-machine-is-dead` | `retire` doesn't say that it has put the atlas in doubt, if the lost station's machine is dead | trial of the fixes to the shore | [Fixed](bugs/retire-hides-the-doubt-if-the-machine-is-dead.md) |
 | `filtered-feed-misses-a-revived-record` | A filtered feed leaves a stopped copy with a wrong record for good, if a patch had brought that record back | recorded check | [Fixed](bugs/filtered-feed-misses-a-revived-record.md) |
@@ -1254,7 +1254,6 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `a-rolling-log-still-loses-a-row` | A rolling log loses its oldest row once the new day has begun | trial of the last fixes | [Fixed](bugs/a-later-row-takes-a-gone-rows-id.md) |
 | `a-place-stays-before-a-taxon` | A generalized name keeps a place before a taxon | trial of the last fixes | [Fixed](bugs/a-place-stays-after-a-higher-taxon.md) |
 | `a-history-fills-its-asker` | A `history` of some hundreds of MB takes the peer that asks for it past 700 MiB | limits | [Fixed](bugs/history-of-a-large-record-exhausts-a-station.md#the-asker) |
-| `swap-between-roots-ends-exports` | After a swap between boats on different roots, a kept area can't be exported | links | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
 | `another-laptops-journal-hides-a-commit` | A synced drive that keeps one laptop's packs and the other's journal leaves a saved record out of the head | orders of work on a synced drive | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md#after-both-have-collected) |
 | `dry-run-misses-own-edits` | `sync --dry-run` can be 100 kB short if the boat has edited a kept data set | the dry run's measurements | [Fixed](bugs/dry-run-misses-own-edits.md) |
 | `json-bodies-at-once-exhaust-memory` | Twelve large JSON commits at once take a peer to 1,150 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
