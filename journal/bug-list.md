@@ -1278,3 +1278,6 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | `namesakes-without-positions-are-refused` | Two sites with a quadrat 1 and no positions are refused as one split event | trial of the fixes to answers | [Fixed](bugs/moved-haul-is-found-in-part.md) |
 | `a-summary-of-lists-is-no-json` | A list with an accent after an escape gives a line of `summary` that is no JSON | trial of the fixes to answers | [Fixed](bugs/one-name-in-many-spellings.md) |
 | `review-says-a-corrector-added-the-records` | After a revert, `review` counts the records that a correction has kept as added by the corrector | the page | [Fixed](bugs/review-blames-an-edit-that-beat-a-delete.md) |
+| `synced-drive-drops-a-record-after-a-third-members-commit` | A synced drive takes a laptop's records out of its head if another member committed between the two laptops' syncs | trial of the fixes | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md#with-a-third-members-commit-in-between) |
+| `a-swap-of-one-commit-rereads-all-pending-edits` | Between two roots, each swap reads all pending edits, and can time out | trial of the fixes | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
+| `a-paused-neighbour-still-hides-the-others` | After an outage, a paused neighbour hides the others again | trial of the fixes | [Fixed](bugs/paused-neighbour-hides-the-others.md) |
