@@ -24,6 +24,9 @@ type ImportOptions struct {
 	// DryRun returns the counts or the refusal that an import would, and writes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
 	Ask    bool `json:"ask,omitempty"` // as in CommitOptions
+	// Previewed, unless it is nil, has a dry run's counts, each with its Unchecked added. The import is refused with
+	// ErrBadInput if any would now be greater. An update has Parent for that.
+	Previewed *ImportCounts `json:"previewed,omitempty"`
 	// NamedAfter tells apart the tables whose made ids start alike, and the data sets that use the same ids.
 	NamedAfter FileName `json:"named_after,omitzero"`
 	// Corrects says that the records are corrections, whichever table or data set had their ids before.
@@ -138,6 +141,14 @@ type ImportCounts struct {
 	Contested int64 `json:"contested"` // changed where another member has written, or this one has edited: any differences are conflicts
 }
 
+// admit refuses an import that has more records of some kind.
+func (c ImportCounts) admit(r importer.Result) error {
+	if r.New > c.New || r.Changed > c.Changed || r.Unchanged > c.Unchanged || r.Contested > c.Contested {
+		return op.BadInput("the records have changed since the preview, so nothing was imported; preview the file again")
+	}
+	return nil
+}
+
 // Import implements DB. The only station of an atlas also settles the records,
 // so that they are indexed; on any other peer they wait for a sync.
 func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (ImportResult, error) {
@@ -151,6 +162,9 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	options := importer.Options{
 		Message: o.Message, Table: o.NamedAfter.table(), IDPrefix: o.NamedAfter.IDPrefix,
 		Replace: o.Replace, Corrects: o.Corrects, DryRun: o.DryRun, Ask: o.Ask, Founded: p.core.Rosters.Roster().Founded(),
+	}
+	if o.Previewed != nil {
+		options.Check = o.Previewed.admit
 	}
 	if !p.core.IsStation() {
 		options.Newest = p.core.NewestRoot
@@ -210,6 +224,8 @@ func (p *Peer) importUpdate(ctx context.Context, rows io.Reader, o ImportOptions
 		return ImportResult{}, op.BadInput("--root goes only with --update, as any other import is made on the head")
 	} else if o.Replace {
 		return ImportResult{}, op.BadInput("--update keeps a record's other fields and --replace removes them; choose one")
+	} else if o.Previewed != nil {
+		return ImportResult{}, op.BadInput("an update is held to its preview by its parent, and takes no previewed counts")
 	}
 	options := bulk.Options{Parent: o.Parent, Message: o.Message, DryRun: o.DryRun}
 	stale := p.stale(o.Parent)

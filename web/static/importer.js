@@ -20,13 +20,15 @@ const openNotes = ['flaw', 'not_data', 'unwritten', 'event_differs', 'point_else
 
 const joiningTables = 'Or put one table of occurrences in a zip with its events and measurements, and import that here.';
 
+const outdated = 'The records have changed since the preview, so nothing was imported. This is what it would do now.';
+
 export class Importer {
   onImported = () => {};
   onUndo = () => {};
   #form = $('#importer form');
   #go = $('#importer .primary');
   #run = new AbortController();
-  #parent; // the root that the preview of an update has read
+  #previewed; // the parameters that hold an import to its preview
   #upload; // the import that is under way
 
   constructor() {
@@ -73,7 +75,7 @@ export class Importer {
       );
   }
 
-  async #preview() {
+  async #preview(why = '') {
     this.#run.abort();
     const { signal } = (this.#run = new AbortController());
     const chosen = this.#form.file.files.length;
@@ -84,6 +86,7 @@ export class Importer {
       const result = await this.#sender()({ dry_run: true }, signal);
       const { sample = [], notes = [], credit, suggested_map: suggested } = result.summary;
       $('#preview').replaceChildren(
+        why && el('p', { className: 'error', role: 'alert' }, why),
         el('h3', {}, describe(result)),
         result.breaches ? el('p', { className: 'error', role: 'alert' }, breached(result, false)) : '',
         this.#suggest(suggested),
@@ -106,7 +109,7 @@ export class Importer {
         ),
         credit ? el('p', { className: 'id' }, `Downloads will credit: ${Object.values(credit).join(' · ')}`) : '',
       );
-      this.#parent = result.preview?.root;
+      this.#previewed = result.preview ? { parent: result.preview.root } : { previewed: mostOf(result) };
       this.#go.hidden = !result.records;
     } catch (error) {
       if (!signal.aborted) this.#complain(error);
@@ -142,12 +145,12 @@ export class Importer {
 
   async #import() {
     const { name } = this.#form.file.files[0];
-    const [send, run] = [this.#sender(), this.#run];
+    const [send, run, held] = [this.#sender(), this.#run, this.#previewed];
     const stillShown = () => run === this.#run && $('#importer').open;
     const upload = (this.#upload = new Upload(name));
     $('#importing').textContent = `Importing ${name}…`;
     const [result, error] = await api
-      .askingFirst('Import anyway', options => upload.send(send, { message: `Import ${name}`, parent: this.#parent, ...options }))
+      .askingFirst('Import anyway', options => upload.send(send, { message: `Import ${name}`, ...held, ...options }))
       .then(
         result => [result],
         error => [undefined, error],
@@ -157,6 +160,7 @@ export class Importer {
     if (error && !['bad_input', 'unreachable', 'file_changed'].includes(error.code))
       return void this.#account(upload, `did not finish (${error.message})`, true);
     upload.forget();
+    if (stillShown() && /changed since the preview/.test(error?.description)) return void this.#preview(outdated);
     if (error)
       return stillShown()
         ? this.#complain(error)
@@ -190,6 +194,10 @@ export class Importer {
     }
   }
 }
+
+/** The most records that a preview allows of each fate. One that could not be compared may meet any. */
+const mostOf = r =>
+  JSON.stringify(Object.fromEntries(['new', 'changed', 'unchanged', 'contested'].map(fate => [fate, r[fate] + (r.unchecked ?? 0)])));
 
 // The summary is also the command's, and says in brackets which of its flags would help.
 const withoutFlags = text => text.replace(/ \([-`][^)]*\)|, unless --.*/g, '');

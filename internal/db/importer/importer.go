@@ -49,6 +49,8 @@ type Options struct {
 	Ask      bool // fail as [atlas.DB.Confirm] does
 	// Newest, unless it is nil, returns the stations' root. It is asked before a row is left out.
 	Newest func(context.Context) (chunk.Hash, error)
+	// Check, unless it is nil, may refuse the import once its rows are decided.
+	Check func(Result) error
 
 	beside bool // the rows replace nothing, not even this member's earlier ones
 }
@@ -100,7 +102,10 @@ func (im *Importer) Import(ctx context.Context, records io.Reader, o Options) (R
 	if in.Rows().Close(); o.DryRun {
 		return p.result, nil
 	}
-	if o.Ask {
+	if o.Check != nil {
+		err = o.Check(p.result)
+	}
+	if o.Ask && err == nil {
 		err = im.db.Confirm(ctx, head, p.eachEdit, p.edits)
 	}
 	if err == nil {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,7 +17,7 @@ import (
 const fileType = "application/octet-stream"
 
 var importParams = []string{"name", "dry_run", "replace", "corrects", "ask", "message", "map", "sheet", "dataset", "id_prefix", "title", "licence", "citation",
-	"decimal", "date_format", "positions", "update", "parent", "event_records", "id_columns", "edited", "untouched"}
+	"decimal", "date_format", "positions", "update", "parent", "event_records", "id_columns", "edited", "untouched", "previewed"}
 
 func importFile(db tidewater.DB, out *reply, r *http.Request) error {
 	p := r.URL.Query()
@@ -36,6 +37,12 @@ func importFile(db tidewater.DB, out *reply, r *http.Request) error {
 	} {
 		if *flag, err = boolOf(p, name); err != nil {
 			return err
+		}
+	}
+	if p.Has("previewed") {
+		counts := json.NewDecoder(strings.NewReader(p.Get("previewed")))
+		if counts.DisallowUnknownFields(); counts.Decode(&how.Previewed) != nil {
+			return op.BadInput("previewed must be a JSON object with the counts new, changed, unchanged and contested")
 		}
 	}
 	if p.Has("id_columns") {
