@@ -21,8 +21,9 @@ func cellOf(name record.Name, value record.Text) cell {
 	return cell{xxh3.Hash(name), xxh3.Hash(value.Bytes) | 1}
 }
 
-// alive is the cell of a record that is there, and dead of one that is not.
-var alive, dead = cell{value: 1}, cell{}
+// alive is the cell of a record that is there, and dead of one that is not. A patch adds no record, so its author has
+// saved in place of alive, which counts only if nobody else has added it.
+var alive, dead, saved = cell{value: 1}, cell{}, cell{value: 3}
 
 // buried is the value of a deleted record's field. No value has that hash, so whoever next writes or removes the field changes it.
 const buried = 2
@@ -57,7 +58,7 @@ func readEdit(b []byte) edit {
 }
 
 // authorsOf returns, for each value that some edits gave a record, the commit that last changed its field to that. A revert
-// gives a value back to the commit that had written it, and so does a patch the record that it saves from a delete.
+// gives a value back to the commit that had written it.
 func authorsOf(before record.State, edits []edit, isRevert func(commit int) bool) map[cell]int {
 	authors, now := map[cell]int{}, map[uint64]uint64{}
 	if before.Live() {
@@ -81,9 +82,13 @@ func authorsOf(before record.State, edits []edit, isRevert func(commit int) bool
 			written[c.name] = c.value
 		}
 		for name, value := range written {
-			givesBack := isRevert(e.commit) || !e.whole && cell{name, value} == alive
-			if _, hasAuthor := authors[cell{name, value}]; now[name] != value && !(hasAuthor && givesBack) {
-				authors[cell{name, value}] = e.commit
+			c := cell{name, value}
+			if c == alive && !e.whole && !isRevert(e.commit) {
+				c = saved
+			}
+			_, hasAuthor := authors[c]
+			if changes := now[name] != value || c == alive && !hasAuthor; changes && !(hasAuthor && isRevert(e.commit)) {
+				authors[c] = e.commit
 			}
 			now[name] = value
 		}

@@ -78,18 +78,17 @@ func HandIns(ctx context.Context, db *atlas.DB, q Query) ([]HandIn, error) {
 		if len(edits) > 1 {
 			authors = authorsOf(d.Before, edits, isRevert)
 			standing := slices.DeleteFunc(slices.Clone(edits), func(e edit) bool { return cancelled[e.commit] })
-			own := authorsOf(d.Before, standing, isRevert)
-			if !slices.ContainsFunc(standing, func(e edit) bool { return e.whole }) { // a patch adds no record
-				delete(own, alive)
-			}
-			maps.Copy(authors, own) // the others count only for what a revert has left
+			maps.Copy(authors, authorsOf(d.Before, standing, isRevert)) // the others count only for what a revert has left
 		}
 		count(d, q.Rules, func(c cell) *HandIn {
 			commit, known := authors[c]
-			if !known { // it was there from the start, or the last edit has brought it to light
-				if commit, known = authors[alive]; !known || d.Before.Live() {
-					commit = edits[len(edits)-1].commit
+			for _, adding := range []cell{alive, saved} {
+				if !known && !d.Before.Live() { // it was there from the start
+					commit, known = authors[adding]
 				}
+			}
+			if !known { // the last edit has brought it to light
+				commit = edits[len(edits)-1].commit
 			}
 			return &all[places[commits[commit].Author]]
 		})
