@@ -322,7 +322,7 @@ type RevertOptions struct {
 	Previewed *RevertPreview `json:"previewed,omitempty"`
 }
 
-// A RevertPreview counts the records that a revert would edit, remove and restore.
+// A RevertPreview counts the records that a revert would change, remove and restore, as a diff does.
 type RevertPreview = revert.Preview
 
 // RevertResult describes the commit that undoes another. Edits counts the records that it changed, and may be 0.

@@ -153,6 +153,7 @@ test('an undo of one of two equal corrections says that the other stands', { ski
   for (const peer of [skua, tern]) peer.run(['sync']);
   const page = await open(tern.url, laptop);
   await undo(page, 'By us');
+  assert.match(await page.textContent('#question'), /No record will change. In 2 records, another commit’s values stand/);
   await shows(page, '#panel .advice', 'In 2 records that makes no difference');
   await picture(page, 'equal-undo');
   await press(page, 'Close');

@@ -114,7 +114,7 @@ test('Undo all', { skip }, async t => {
     await review('later');
     await undoAll(page, 'Skua');
     await page.click('#question .primary');
-    await shows(page, '#panel', 'changes 2 records');
+    await shows(page, '#panel', /changes 1 record\..*In 1 other record that makes no difference/);
     assert.equal(await page.textContent('#panel h2'), 'Undone');
     assert.equal(JSON.parse(station.run(['get', 'r5'])).individualCount, 2);
     await review('later');

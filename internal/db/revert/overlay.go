@@ -17,19 +17,24 @@ type interim struct {
 	changed    bool // by some turn
 	wasLive    bool // at the head
 	ended      bool // it was so, is another member's, and a turn has deleted it
+
+	// Only a preview has these, once it is changed.
+	atHead record.State
+	showed bool // some turn has made a difference to what it shows
 }
 
 func (m interim) append(dst []byte) []byte {
-	for _, flag := range []bool{m.whole, m.changed, m.wasLive, m.ended} {
+	for _, flag := range []bool{m.whole, m.changed, m.wasLive, m.ended, m.showed} {
 		dst = append(dst, byte(compareBools(flag, false)))
 	}
-	return wire.AppendBytes(wire.AppendBytes(dst, m.state), m.row)
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, m.state), m.row), m.atHead)
 }
 
 func decodeInterim(b []byte) interim {
 	in := wire.NewReader(b)
 	flag := func() bool { return in.Byte() == 1 }
-	return interim{whole: flag(), changed: flag(), wasLive: flag(), ended: flag(), state: stateIn(&in), row: stateIn(&in)}
+	return interim{whole: flag(), changed: flag(), wasLive: flag(), ended: flag(), showed: flag(),
+		state: stateIn(&in), row: stateIn(&in), atHead: stateIn(&in)}
 }
 
 // overlayBytes bounds what an overlay has in memory.
@@ -58,7 +63,7 @@ func (o *overlay) close() {
 
 func (o *overlay) put(key []byte, m interim) error {
 	const entryBytes = 64 // of the map's own
-	row := m.append(make([]byte, 0, len(m.state)+len(m.row)+16))
+	row := m.append(make([]byte, 0, len(m.state)+len(m.row)+len(m.atHead)+16))
 	if old, has := o.recent[string(key)]; has {
 		o.size -= len(key) + len(old) + entryBytes
 	}

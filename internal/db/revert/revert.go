@@ -130,6 +130,7 @@ type reverter struct {
 	deleted     int                 // other members' records, if Ask is set
 	left        map[string][]string // by id
 	alsoRescued map[string]bool     // those of the plan's carried ids that a turn has met
+	taxa        Preview             // of the classification's entries, which are no records
 	result      Result
 }
 

@@ -36,7 +36,7 @@ type item struct {
 
 func (it *item) size() (n int) {
 	if it.interim != nil {
-		n = len(it.interim.state) + len(it.interim.row)
+		n = len(it.interim.state) + len(it.interim.row) + len(it.interim.atHead)
 	}
 	return n + len(it.read.stored[before]) + len(it.read.stored[after]) + len(it.read.stored[now])
 }
@@ -197,10 +197,10 @@ func (t *turn) record(it *item, v verdict) (err error) {
 	m := cmp.Or(it.interim, &interim{wasLive: it.read.stored[now].Live()})
 	m.state, m.row, m.whole = it.read.stored[now], it.read.rows[now], it.read.whole
 	if v.changesRecord() {
-		t.count(m, v)
-		if err := t.preview(*m, v.edit, by); err != nil {
+		if err := t.preview(m, v.edit, by); err != nil {
 			return err
 		}
+		t.count(m, v)
 	}
 	if t.target.turn == len(t.plan.targets)-1 {
 		return nil

@@ -183,7 +183,7 @@ func (q DiffQuery) compare(ctx context.Context, views []*View, keys prolly.Keys,
 		if err := q.uncut(ctx, views[0].db, &d); err != nil {
 			return err
 		}
-		if d.unsure || q.Unshown && !bytes.Equal(d.Before, d.After) || !showSame(d.Before, d.After) {
+		if d.unsure || q.Unshown && !bytes.Equal(d.Before, d.After) || !ShowSame(d.Before, d.After) {
 			if err := f(d); err != nil {
 				return err
 			}
@@ -202,7 +202,8 @@ func (q DiffQuery) uncut(ctx context.Context, db *Reader, d *Difference) error {
 	return err
 }
 
-func showSame(a, b record.State) bool {
+// ShowSame reports whether a diff finds no difference between two states.
+func ShowSame(a, b record.State) bool {
 	if !a.Live() || !b.Live() {
 		return a.Live() == b.Live()
 	}

@@ -145,7 +145,7 @@ func (db *Reader) heldDiff(ctx context.Context, q DiffQuery, views []*View, susp
 				d.Unseen = "before"
 			case heldBefore[i] && !heldAfter[i]:
 				d.Unseen = "after"
-			case showSame(d.Before, d.After):
+			case ShowSame(d.Before, d.After):
 				continue
 			}
 			err = f(d)

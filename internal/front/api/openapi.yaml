@@ -325,6 +325,7 @@ paths:
         - {name: name, in: query, description: "The file's name, for its format, for errors and for any ids that are made.", schema: {type: string}}
         - {name: ticket, in: query, description: "From /api/import/ticket, so that the import can be cancelled.", schema: {type: string}}
         - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
+        - {name: previewed, in: query, description: "A JSON object with a dry run's new, changed, unchanged and contested, each with its unchecked added. The import is refused if any would now be greater. Not with update.", schema: {type: string}}
         - {name: replace, in: query, schema: {type: boolean}}
         - {name: update, in: query, description: "Set only the file's columns, in records that exist. A dry run then has a preview, as that of /api/update.", schema: {type: boolean}}
         - {name: parent, in: query, description: "With update, the root to compare with and commit on, in place of the one that an export names.", schema: {type: string}}
@@ -665,8 +666,10 @@ paths:
               properties: {root: {type: string}, author: {type: string}, since: {type: string}, message: {type: string}, ask: *ask,
               dry_run: {type: boolean, description: "Write nothing. The answer has a preview, and an empty root."},
               previewed: &revertPreview {type: object, additionalProperties: false, required: [records, removed, restored],
-                description: "What a dry run would do. If it is sent back and is no longer true, the revert is refused.",
+                description: "What a dry run would do, counted as by diff. If it is sent back and is no longer true, the revert is refused.",
                 properties: {records: *count, removed: *count, restored: *count, empty: {type: boolean, description: The commit would have no edits.},
+                  unshown: {type: integer, description: "Other records, which would show the same, as another commit's values stand."},
+                  taxa: {type: boolean, description: The classification would change.},
                   partial: {type: boolean, description: Some of what is to be undone would stay.}}},
               anyway: {type: boolean, description: "Take a root that another command may have returned too: that of a commit which an older version made, or the settled root of another station's import. Also undo all of a rescue that doesn't say which commits were only carried."}}}
       responses:
