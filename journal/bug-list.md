@@ -1027,4 +1027,9 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `export-at-sea-waits` | At sea, an export with origins waits out its timeout | trial of the fixes to answers | [Fixed](bugs/export-at-sea-waits.md) |
 | `namesakes-without-positions-are-refused` | Two sites with a quadrat 1 and no positions are refused as one split event | trial of the fixes to answers | [Fixed](bugs/moved-haul-is-found-in-part.md) |
 | `a-summary-of-lists-is-no-json` | A list with an accent after an escape gives a line of `summary` that is no JSON | trial of the fixes to answers | [Fixed](bugs/one-name-in-many-spellings.md) |
-| `review-says-a-corrector-added-the-records` | After a revert, `review` counts the records that a correction has kept as added by the corrector | the page | [Fixed](bugs/review-blames-an-edit-that-beat-a-delete.md) |
+| `review-says-a-corrector-added-the-records` | After a hand-in is undone, its corrected records count as added by the corrector | page | [Fixed](bugs/review-says-a-corrector-added-the-records.md) |
+| `undo-all-counts-records-that-are-gone` | Undo all says that records will be edited which were added and deleted again | page | [Fixed](bugs/an-undos-figures-are-not-the-diff.md) |
+| `undo-counts-taxa-as-records` | The undo of a classification says that records will go | page | [Fixed](bugs/an-undos-figures-are-not-the-diff.md) |
+| `import-replaces-more-than-its-preview` | An import replaces edits that came after its preview | page | [Fixed](bugs/import-replaces-more-than-its-preview.md) |
+| `summary-splits-a-name-that-it-offers` | Summary takes an offered name with a comma for two | page | [Fixed](bugs/the-page-offers-what-it-does-not-find.md) |
+| `data-set-row-finds-more-than-it-counts` | A data set's row counts blank names apart, and finds them too | page | [Fixed](bugs/the-page-offers-what-it-does-not-find.md) |

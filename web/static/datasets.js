@@ -16,14 +16,25 @@ function conditionsFor(group, groups) {
   const fields = [];
   let alike = groups;
   for (const name of [...naming.filter(has), ...naming.filter(name => !has(name))]) {
-    const fewer = alike.filter(other => plain(other[name]) === plain(group[name]));
+    const fewer = alike.filter(other => other[name] === group[name]);
     if (fewer.length < alike.length || has(name) && !fields.length) fields.push(name);
     alike = fewer;
   }
-  return fields.map(name => has(name) ? `${name}="${plain(group[name])}"` : `_missing=${name}`);
+  return fields.map(name => has(name) ? `${name}="${group[name]}"` : `_missing=${name}`);
 }
 
-const groupsOf = (search, root) => api.get('summary', { ...search, root, by: naming.join(',') });
+/** A summary tells apart some values that no condition does: a blank one from none, and 7 from "7". Those are joined. */
+async function groupsOf(search, root) {
+  const answer = await api.get('summary', { ...search, root, by: naming.join(',') });
+  const joined = new Map();
+  for (const group of answer.groups) {
+    const names = naming.map(name => [name, group[name]?.length === 0 ? null : plain(group[name]).trim() || null]);
+    const key = JSON.stringify(names);
+    joined.set(key, { ...Object.fromEntries(names), records: group.records + (joined.get(key)?.records ?? 0) });
+  }
+  return { ...answer, groups: [...joined.values()] };
+}
+
 const creditsOf = async (filter, root) => (await api.get('credits', { ...filter, root, partial: true })).datasets;
 const narrowed = (search, conditions) => ({ ...search, where: [...search.where ?? [], ...conditions] });
 

@@ -99,9 +99,15 @@ addEventListener('cancel', event => held.has(event.target) && event.preventDefau
 // A browser lets a page refuse only one Escape in a row.
 addEventListener('close', ({ target }) => held.has(target) && !target.open && target.showModal(), { capture: true });
 
-/** Closes the dialogs that may be about a search. A question is thereby declined. */
+/** Closes the dialogs that may be about a search. A question is thereby declined. Rules that are not committed stay. */
 export function closeDialogsOfSearch() {
-  for (const dialog of document.querySelectorAll('#question, #panel, #corrector')) if (!held.has(dialog)) dialog.close();
+  const stays = dialog => held.has(dialog) || dialog.contains(uncommittedRules());
+  for (const dialog of document.querySelectorAll('#question, #panel, #corrector')) if (!stays(dialog)) dialog.close();
+}
+
+export function uncommittedRules() {
+  const input = $('#panel[open] textarea.rules');
+  return input?.value === input?.defaultValue ? null : input;
 }
 
 // By the second half of a double click, another conflict, another question or the map may be under the pointer.

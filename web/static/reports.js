@@ -69,8 +69,12 @@ async function fieldsIn(search) {
   return [...new Set(records.flatMap(record => Object.entries(record).flatMap(named)))].sort();
 }
 
-/** Splits a list of names at its commas, but for those in quotes and that of the table's heading “Depth, m”. */
-const namesIn = text => text.match(/\s*(?:"[^"]*"|“[^”]*”|depth,\s*m)\s*(?=,|$)|[^,]+/gi) ?? [];
+/** Splits a list of names at its commas, but for those in quotes, in an `own` name and in the table's heading “Depth, m”. */
+function namesIn(text, own) {
+  const listed = own.filter(name => name.includes(',')).sort((a, b) => b.length - a.length);
+  const whole = ['"[^"]*"', '“[^”]*”', ...listed.map(name => name.replace(/\W/g, '\\$&')), 'depth,\\s*m'];
+  return text.match(new RegExp(`\\s*(?:${whole.join('|')})\\s*(?=,|$)|[^,]+`, 'gi')) ?? [];
+}
 
 /** Resolves to the answer for what was typed in each input. Its `readings` say how the names were taken. */
 async function summaryOf(search, asked, own) {
@@ -80,7 +84,7 @@ async function summaryOf(search, asked, own) {
     readings.push(takenFor(typed, field));
     return `"${field.replaceAll('"', '""')}"`;
   };
-  const lists = Object.entries(asked).map(([name, text]) => [name, namesIn(text).map(read).join(',') || text]);
+  const lists = Object.entries(asked).map(([name, text]) => [name, namesIn(text, own).map(read).join(',') || text]);
   return { ...await api.get('summary', { ...search, ...Object.fromEntries(lists) }), readings };
 }
 

@@ -50,7 +50,7 @@ export class Review {
       this.status.role === 'reader' ? '' : action('Undo all', () => this.#undo(h, answer.since, words))];
     return [age(answer),
       el('p', {}, `${count(answer.hand_ins.length, 'member')} made commits since ${words}. `,
-        'The counts are of records, and leave out what has been undone or mended since. One that two members have edited counts for both.'),
+        'The counts are of records, and leave out what has been undone or mended since, and the side of a conflict that is not shown. One that two members have edited counts for both.'),
       ...await pagedTable(['Member', 'Latest', 'Commits', 'Added', 'Changed', 'Removed', 'Breaches', ''], pagesOf(answer.hand_ins, 200), row),
       this.#chooser()];
   }

@@ -1,6 +1,6 @@
 // The atlas's rules, and what a write or an archive has to say of them.
 import * as api from './api.js';
-import { $, action, count, el, panel } from './dom.js';
+import { $, action, count, el, panel, uncommittedRules } from './dom.js';
 import { labelOf } from './fields.js';
 
 const example = `# For example:
@@ -31,8 +31,7 @@ export const showRules = () => panel('Rules', async () => {
 
 // Escape would close the dialog, and lose what was typed.
 addEventListener('keydown', event => {
-  const input = $('#panel[open] textarea.rules');
-  if (event.key !== 'Escape' || !input || input.value === input.defaultValue || $('#question[open]')) return;
+  if (event.key !== 'Escape' || !uncommittedRules() || $('#question[open]')) return;
   event.preventDefault();
   $('#panel .error').textContent = 'These rules are not committed. Commit them, or press “Close” to drop your changes.';
 });

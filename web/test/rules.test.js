@@ -67,6 +67,12 @@ test('an older dialog neither replaces newer rules nor loses its text', { skip }
   assert.match(station.run(['rules']), /Dipturus, degrees: 2/);
   await second.keyboard.press('Escape');
   await shows(second, '#panel[open] .error', 'not committed');
+  await second.evaluate(() => new Promise(resolve => {
+    addEventListener('popstate', resolve);
+    history.pushState(null, '', '#species=Abra');
+    history.back();
+  }));
+  assert.ok(await second.getByLabel('The rules, as YAML').isVisible());
   await first.keyboard.press('Escape');
   await first.locator('#panel').waitFor({ state: 'hidden' });
 });
