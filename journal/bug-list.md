@@ -1281,3 +1281,9 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | `synced-drive-drops-a-record-after-a-third-members-commit` | A synced drive takes a laptop's records out of its head if another member committed between the two laptops' syncs | trial of the fixes | [Fixed](bugs/synced-drive-still-drops-a-synced-record.md#with-a-third-members-commit-in-between) |
 | `a-swap-of-one-commit-rereads-all-pending-edits` | Between two roots, each swap reads all pending edits, and can time out | trial of the fixes | [Fixed](bugs/swap-ends-exports-of-a-kept-area.md) |
 | `a-paused-neighbour-still-hides-the-others` | After an outage, a paused neighbour hides the others again | trial of the fixes | [Fixed](bugs/paused-neighbour-hides-the-others.md) |
+| `review-says-a-corrector-added-the-records` | After a hand-in is undone, its corrected records count as added by the corrector | page | [Fixed](bugs/review-says-a-corrector-added-the-records.md) |
+| `undo-all-counts-records-that-are-gone` | Undo all says that records will be edited which were added and deleted again | page | [Fixed](bugs/an-undos-figures-are-not-the-diff.md) |
+| `undo-counts-taxa-as-records` | The undo of a classification says that records will go | page | [Fixed](bugs/an-undos-figures-are-not-the-diff.md) |
+| `import-replaces-more-than-its-preview` | An import replaces edits that came after its preview | page | [Fixed](bugs/import-replaces-more-than-its-preview.md) |
+| `summary-splits-a-name-that-it-offers` | Summary takes an offered name with a comma for two | page | [Fixed](bugs/the-page-offers-what-it-does-not-find.md) |
+| `data-set-row-finds-more-than-it-counts` | A data set's row counts blank names apart, and finds them too | page | [Fixed](bugs/the-page-offers-what-it-does-not-find.md) |
