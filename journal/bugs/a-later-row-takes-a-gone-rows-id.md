@@ -10,7 +10,7 @@ for a mended cell. [The earlier fix](a-log-of-the-last-hauls-or-hours-loses-its-
 
 **Fix.** A mended row stays in its place, and within its file's days. So under made ids, a file is refused if a changed like row doesn't follow the
 one whose number is before its own, whatever the column. So it is if a row gets the latest date or another time of day, or any other date while rows
-are gone, and if all its rows are changed or new, and some are each. `internal/db/importer/occasions.go` has these.
+are gone, and if it shares only changed rows with a file that had others, or another name. To add a time to a date is no other date. `internal/db/importer/occasions.go` has these.
 
 **Cost.** To mend a like row and sort the file at once takes `--corrects`, as does a date that is mended to the file's last day. A time of day
 under an unusual heading still passes for a mended cell, if its species is in the file only once.

@@ -31,7 +31,7 @@ func (p *plan) compare(r *row) {
 		c.count(0)
 		c.likeness.count(0)
 		c.serial.add(r, r.print.sketch())
-		p.occasions.add(r, nil)
+		p.occasions.add(r, nil, false)
 		return
 	}
 	p.compareAspects(c, r)
@@ -63,7 +63,7 @@ func (p *plan) compareFields(c *comparison, r *row) {
 		}
 		if !isUnique(r.id()) && !(named && isAddress(r.id())) {
 			c.serial.add(r, was.sketch)
-			p.occasions.add(r, was.sketch)
+			p.occasions.add(r, was.sketch, !p.Table.isNamedAs(was.Table))
 		}
 	}
 }

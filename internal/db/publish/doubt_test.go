@@ -275,11 +275,12 @@ func TestAFlawedPositionIsShared(t *testing.T) {
 	at := func(lon, lat string) string {
 		return `"eventDate":"2026-05-04","decimalLongitude":` + lon + `,"decimalLatitude":` + lat
 	}
-	newScene(t, skates).exactOf([]string{at("350.5", "56.7123"), at(`"-7,5"`, `"57,5"`)}, []string{
+	newScene(t, skates).exactOf([]string{at("350.5", "56.9123"), at("-1.5", "62.5"), at(`"-7,5"`, `"57,5"`)}, []string{
 		skate + at("354.0124", "56.7123"), at("354.0124", "56.7123"), at("-5.9876", "56.7123"), at("354.012", "56.712"),
 		skate + at(`"-6,9876"`, `"55,7123"`), at(`"-6,9876"`, `"55,7123"`), at("-6.9876", "55.7123"),
 		skate + at("-41.25", "174.75"), at("-41.25", "174.75"), at("174.75", "-41.25"),
 		skate + at(`"(3.5)"`, `"(51.5)"`), at(`"(3.5)"`, `"(51.5)"`), skate + at("-1.5", "60.5"), at("358.5", "60.5"),
+		skate + at("-599.876", "52.1234"), at("-5.99876", "52.1234"), skate + at("7.4321", "null"), at("7.4321", "53.5"),
 	})
 }
 

@@ -30,6 +30,7 @@ func keyOf(kind byte, a, b key) key {
 // The kinds of key.
 const (
 	underEvent, aboveEvent, besideEvent, nearEvent, amongEvent, claimedEvent, eventLink = 'u', 'o', 'n', 'w', 'k', 'c', 'l'
+	aCoordinate                                                                         = 'h'
 	aPoint, aSquare, onDay, inParent, hasAny, hasVague                                  = 'p', 's', 'd', 'e', '+', '?'
 	aMember, aLineage, aPublicID, aCellOnDay                                            = 'm', 't', 'i', 'g'
 	aTile, shelfOfShapes, shelfOfPoints, withoutShapes, aCompanion, tellingEvent        = 'T', 'S', 'P', 'W', 'C', 'E'
@@ -46,7 +47,7 @@ type whereabouts struct {
 	shape     []stretch
 }
 
-// An area is a square of the map, or the words for a place. It is shared by records of one day, unless both have
+// An area is a square of the map, one coordinate, or the words for a place. It is shared by records of one day, unless both have
 // something better to go by.
 type area struct {
 	key
@@ -83,9 +84,17 @@ func whereaboutsOf(s record.State) whereabouts {
 	w := whereabouts{events: eventsOf(s), days: daysOf(s)}
 	if lon, lat, placed := index.Microdegrees(s); placed {
 		w.addPoint(point{lon, lat})
-	} else { // a flawed position tells a reader as much
+		w.addCoordinate(lon, true)
+		w.addCoordinate(lat, true)
+	} else { // a flawed position tells a reader as much, and so may its sound half
 		_, x, y, _ := s.Indexed()
-		w.addWritten(string(x.Unescaped(nil)), string(y.Unescaped(nil)))
+		lon, lat := string(x.Unescaped(nil)), string(y.Unescaped(nil))
+		w.addWritten(lon, lat)
+		for _, half := range []string{spelling.Longitude.Read(lon).Degrees, spelling.Latitude.Read(lat).Degrees} {
+			if p, ok := readPoint(half, "0"); ok {
+				w.addCoordinate(p.lon, false)
+			}
+		}
 	}
 	w.addWritten(textOf(s, longitudeAsWritten), textOf(s, latitudeAsWritten))
 	w.addText(textOf(s, coordinatesField))
@@ -111,6 +120,10 @@ func (w *whereabouts) addWritten(lon, lat string) {
 	if p.lon > int64(maxLongitude) {
 		w.addPoint(point{p.lon - 2*int64(maxLongitude), p.lat})
 	}
+}
+
+func (w *whereabouts) addCoordinate(at int64, hasBetter bool) {
+	w.vague = append(w.vague, area{keyOf(aCoordinate, key(at), 0), hasBetter})
 }
 
 func (w *whereabouts) addText(position string) {

@@ -207,6 +207,8 @@ func TestImport_TellsALaterOccasionUnderAMadeIDFromAMendedRow(t *testing.T) {
 		"a_date_is_mended":    {"Gadus 1 7 9 2, Raja 1 1 9 3, Zeus 2 2 9 5", "Gadus 1 1 9 2, Raja 1 1 9 3, Zeus 2 2 9 5", false},
 		"the_day_has_begun":   {"Gadus 1 1 9 2, Raja 2 1 9 3, Zeus 1 2 9 5", "Raja 2 1 9 3, Zeus 1 2 9 5, Gadus 1 2 9 2", true},
 		"each_species_once":   {"Gadus p 1 7 2, Raja p 1 8 3", "Raja p 1 8 3, Gadus p 1 9 2", true},
+		"a_time_is_added":     {"Gadus 1 1 9 2, Raja 1 1 9 3", "Gadus 1 1T10:30 9 2, Raja 1 1 9 3", false},
+		"one_row_and_more":    {"Gadus 1 1 9 2", "Gadus 1 1 9 3, Raja 1 1 9 3", false},
 		"a_repeat_is_mended":  {"Phoca p 1 7 11, Phoca p 1 8 12, Phoca p 1 9 13", "Phoca p 1 7 11, Phoca p 1 8 21, Phoca p 1 9 13", false},
 		"and_the_log_grows":   {"Phoca p 1 7 11, Phoca p 1 8 12", "Phoca p 1 7 17, Phoca p 1 8 12, Phoca p 1 9 13", false},
 		"it_grows_at_its_top": {"Phoca p 1 8 12, Phoca p 1 7 11", "Phoca p 1 9 13, Phoca p 1 8 12, Phoca p 1 7 17", false},
