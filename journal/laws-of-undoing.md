@@ -40,7 +40,7 @@ In four commands the first run broke "redo" 1,545 times, "redo all" 617 times an
 ## An undo is tried out
 Of 4,000 histories, 66 breaches were of the four laws in which nothing is written after the target. They had some eight causes, and each would have been one more
 case. But there the right result is known: it is the record before. So `rewrite.go` applies what the cases would write, and if that shows otherwise, writes the earlier record
-whole. That left one of the 66. Only a record with a conflict, or something undone, pays for the trial.
+whole. That left one of the 66. Only a record with a conflict, or a value that waits, pays for the trial. At first any with an undone row did, and the redo of 100,000 rows took 18 s of CPU.
 
 **A wrong guess:** that a record is as its target left it if it looks so. A concurrent undo of the row that the target replaced shows nothing, and must outlast this one.
 

@@ -33,8 +33,11 @@ func (u undoing) isAsLeft() bool {
 		len(disagreeing(alone(u.after.spares...), alone(u.now.spares...))) == 0 && maps.Equal(u.now.looks(), u.after.looks())
 }
 
-// isTangled is false of a record that has no conflict, and nothing that is undone or waits.
-func (s state) isTangled() bool { return s.hasUndone || len(s.spares) > 0 || s.stored.HasConflict() }
+// isTangled reports whether a record has a conflict, a value that waits, or a deleted row beside an undone one. No other is worth the
+// trial, which takes longer than the undo.
+func (s state) isTangled() bool {
+	return len(s.spares) > 0 || s.stored.HasConflict() || s.hasUndone && !s.live() && !s.blank()
+}
 
 // whole returns the restoration of all that the record had before. The rows that it has got since stay, undone.
 func (u undoing) whole() *record.Restoration {
