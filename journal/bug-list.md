@@ -1017,3 +1017,13 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `json-bodies-at-once-exhaust-memory` | Twelve large JSON commits at once take a peer to 1,150 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
 | `parquet-exports-exhaust-memory` | GeoParquet exports at once, or one of very many fields, take a peer past 1 GiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
 | `summaries-of-long-values-exhaust-memory` | Summaries at once by long values take a peer to 1,550 MiB | operator's tools | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `a-restart-beside-small-calls-starves-all-copies` | After a restart, `all_copies` stays false for as long as small calls come densely | core | [Fixed](bugs/a-restart-beside-small-calls-starves-all-copies.md) |
+| `a-returning-site-voids-the-other-sides-copy` | After a cut site returns, a burst's root waits 41 s for a share that the other side has | 250 stations | [Fixed](bugs/a-returning-site-voids-the-other-sides-copy.md) |
+| `a-cancelled-stand-in-blocks-the-seal` | After both leads are killed, a small call now and then stands for up to a minute | core | [Fixed](bugs/a-cancelled-stand-in-blocks-the-seal.md) |
+| `parquet-export-with-long-values-is-refused` | A GeoParquet export with long texts in many fields has a footer that an import refuses | operator's tools | [Fixed](bugs/parquet-export-with-long-values-is-refused.md) |
+| `wt-joins-two-types` | `WT` is added to `wt`, and `NO. OF EGGS` is left out of `no. of eggs` | trial of the fixes to answers | [Fixed](bugs/a-short-word-splits-a-type.md) |
+| `an-export-is-imported-by-half` | An edited CSV with its origins beside it is committed in part | trial of the fixes to answers | [Fixed](a-backup-of-the-records.md#the-same-for-other-formats) |
+| `an-exports-import-drops-dataset` | Such a CSV's import drops `--dataset`, and an embargo then misses it | trial of the fixes to answers | [Fixed](a-backup-of-the-records.md#the-same-for-other-formats) |
+| `export-at-sea-waits` | At sea, an export with origins waits out its timeout | trial of the fixes to answers | [Fixed](bugs/export-at-sea-waits.md) |
+| `namesakes-without-positions-are-refused` | Two sites with a quadrat 1 and no positions are refused as one split event | trial of the fixes to answers | [Fixed](bugs/moved-haul-is-found-in-part.md) |
+| `a-summary-of-lists-is-no-json` | A list with an accent after an escape gives a line of `summary` that is no JSON | trial of the fixes to answers | [Fixed](bugs/one-name-in-many-spellings.md) |

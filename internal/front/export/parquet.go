@@ -43,7 +43,9 @@ func (a *Answer) writeGeoParquet(w io.Writer, l Layout) error {
 		return op.BadInput("the records have %d different fields, and GeoParquet may have %d; choose some with --fields, or another format",
 			len(columns), rawtable.MaxColumns)
 	}
-	if slices.ContainsFunc(columns, func(name string) bool { return shapes[name]&hasDigits != 0 && columnType(shapes[name]) == hasDecimal }) {
+	if lossy, err := a.doublesLoseDigits(shapes); err != nil {
+		return err
+	} else if lossy {
 		columns = append(columns, terms.DigitsColumn)
 	}
 	if l.Room != nil {
@@ -75,7 +77,8 @@ func (a *Answer) writeGeoParquet(w io.Writer, l Layout) error {
 	geo := `{"version":"1.1.0","primary_column":` + object.Quoted(geometry) +
 		`,"columns":{` + object.Quoted(geometry) + `:{"encoding":"WKB","geometry_types":["Point"]}}}`
 	page := min(pagesBytes/len(nodes), parquet.DefaultPageBufferSize)
-	out := parquet.NewWriter(w, parquet.PageBufferSize(page), parquet.ColumnPageBuffers(parquet.NewChunkBufferPool(min(page, 32<<10))),
+	file := &footerTrimmer{w}
+	out := parquet.NewWriter(file, parquet.PageBufferSize(page), parquet.ColumnPageBuffers(parquet.NewChunkBufferPool(min(page, 32<<10))),
 		parquet.NewSchema("occurrence", orderedGroup{nodes, append(slices.Clone(columns), geometry)}),
 		parquet.DataPageStatistics(false), // which repeat long values whole; the column index has them
 		parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1),
@@ -84,18 +87,19 @@ func (a *Answer) writeGeoParquet(w io.Writer, l Layout) error {
 	if err := a.writeParquetRows(out, newGrid(columns), types); err != nil {
 		return err // without a footer, what was written is no Parquet file
 	}
-	return out.Close()
+	return file.close(out)
 }
 
 type rowGroupWriter interface {
 	parquet.RowWriter
 	Flush() error
+	Close() error
 }
 
 // writeParquetRows hands over some rows at a time, as the writer's cost is mostly for each call and column.
 func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) error {
 	rows, n, held, handed := make([]parquet.Row, 32), 0, 0, 0
-	root := object.Quoted(a.Root)
+	root, hasColumn := object.Quoted(a.Root), slices.Contains(g.columns, terms.DigitsColumn)
 	write := func() error {
 		_, err := out.WriteRows(rows[:n])
 		n, handed = 0, held
@@ -107,7 +111,7 @@ func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) er
 		for i, value := range g.values(o) {
 			if g.columns[i] == terms.RootColumn {
 				value = root
-			} else if types[i] == hasDecimal && losesDigits(value) {
+			} else if hasColumn && types[i] == hasDecimal && losesDigits(value) {
 				digits = append(digits, object.Quoted(g.columns[i])+":"+value)
 			} else if g.columns[i] == terms.DigitsColumn && digits != nil { // it follows all fields
 				value = object.Quoted("{" + strings.Join(digits, ",") + "}")
@@ -127,10 +131,36 @@ func (a *Answer) writeParquetRows(out rowGroupWriter, g *grid, types []shape) er
 	return cmp.Or(err, write())
 }
 
+// doublesLoseDigits reads the answer through again if its columns show that one of doubles may.
+func (a *Answer) doublesLoseDigits(shapes schema) (lossy bool, err error) {
+	doubtful := map[string]bool{}
+	for name, s := range shapes {
+		if s&hasDigits != 0 && columnType(s) == hasDecimal {
+			doubtful[name] = true
+		}
+	}
+	if len(doubtful) == 0 {
+		return false, nil
+	}
+	err = mapBlocks(a, func(lines string, _ bool) bool {
+		for _, o := range recordsOf(lines) {
+			if slices.ContainsFunc(o, func(f object.Field) bool { return doubtful[f.Name] && losesDigits(f.Value) }) {
+				return true
+			}
+		}
+		return false
+	}, func(found bool) error { lossy = lossy || found; return nil })
+	return lossy, err
+}
+
+func mayLoseDigits(number string) bool {
+	const surelyKept = 15
+	return len(number) > surelyKept || strings.IndexByte(number, 'e') >= 0 || strings.IndexByte(number, 'E') >= 0
+}
+
 // losesDigits reports whether a number would come back from a double as another.
 func losesDigits(number string) bool {
-	const surelyKept = 15
-	if len(number) <= surelyKept && !strings.ContainsAny(number, "eE") {
+	if !mayLoseDigits(number) {
 		return false
 	}
 	f, _ := strconv.ParseFloat(number, 64)
