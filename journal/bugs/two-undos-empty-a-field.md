@@ -1,6 +1,6 @@
 # Undoing two concurrent edits leaves their field empty
 
-**Found by** a new law of undoing, that a record stays whole.
+**Found by** a new law of undoing, that a record stays whole, and repeated with a station and a boat.
 
 **How it showed.** One member patched a count, and another changed it by a sheet with no root. Once both were undone, the record had
 no count. After some undos of puts and imports it had no field at all.

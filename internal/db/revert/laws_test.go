@@ -263,7 +263,7 @@ func TestLaws_InLongHistories(t *testing.T) {
 }
 
 var breakers = map[string]string{
-	"order":            "a put; b syncs patch-y; a syncs patch-y; b syncs put; a undo 2; b syncs undo 3",
+	"order":            "b put; a syncs put; b syncs undo 1; b undo 2; a undo 1",
 	"whole, contested": "a put; b syncs patch-x; b stale-sheet; a undo 0",
 	"whole":            "b put; a syncs put; a import; a patch-x; a undo 1",
 	"apart, listed":    "a put; a patch-y; a put; a patch-y",
@@ -302,6 +302,7 @@ func TestLaws_InTangledHistories(t *testing.T) {
 		"a put; a patch-x; b syncs import; b undo 0; a undo 1",
 		"a put; b syncs patch-y; a delete; a syncs undo 2; b syncs undo 3",
 		"a put; b syncs import; a delete; b undo 0; b syncs put",
+		"a put; b syncs patch-y; a syncs patch-y; b syncs put; a undo 2; b syncs undo 3",
 		"a put; b syncs undo 0; a delete; b syncs put; a syncs put; a delete; b undo 3",
 		"a put; b syncs patch-x; a syncs undo 1; a undo 2; b patch-x; a syncs undo 1; a undo 5",
 		"a put; b syncs undo 0; a stale-sheet; b syncs put; b stale-sheet",
