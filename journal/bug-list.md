@@ -990,6 +990,9 @@ The tables above are as they were at that commit. [The wrong answers that were k
 | `a-segment-built-in-part-is-not-made-again` | A segment that one side built in part is replayed when its twin is lost, though the sequencer has its epoch | the tests under load | [Fixed](bugs/a-segment-built-in-part-is-not-made-again.md) |
 | `a-sender-of-batches-waits-for-itself` | A station stops in mid-answer, and the boat waits 18 s and fetches 2.5 times the bytes | CI | [Fixed](bugs/a-sender-of-batches-waits-for-itself.md) |
 | `a-segment-built-in-part-stays-on-one-disk` | A new segment stays on one disk if a second custodian's loss is noticed late | the tests under load | [Fixed](bugs/a-segment-built-in-part-stays-on-one-disk.md) |
+| `a-replay-overtakes-a-slow-remake` | A replay repeats the work of an epoch that takes over 8 s to make its segments again | the tests under load | [Fixed](bugs/a-replay-overtakes-a-slow-remake.md) |
+| `a-saved-start-outlives-its-fetch` | The start of a broken transfer stays on a boat's disk after the transfer has ended | the tests under load | [Fixed](bugs/a-saved-start-outlives-its-fetch.md) |
+| `a-busy-core-makes-a-station-seem-far` | A busy machine takes nearby stations for far, and sends them padding | the tests under load | [Fixed](bugs/a-busy-core-makes-a-station-seem-far.md) |
 | `undo-asks-without-a-number` | Undo all empties an atlas without saying how many records will go, and calls a whole undo partial | page | [Fixed](bugs/undo-asks-without-a-number.md) |
 | `page-counts-a-field-that-no-record-has` | Every record "lacks" `Latitude`, and a summary by `species` has one blank group, with no word | page | [Fixed](bugs/page-counts-a-field-that-no-record-has.md) |
 | `page-reports-drop-their-caveats` | Checklist, Summary and Members don't say what they leave out, and Back leaves a record open | page | [Fixed](bugs/page-reports-drop-their-caveats.md) |

@@ -178,17 +178,19 @@ Every test that clones a disk now uses `test/crashdisk`, which keeps all three a
 | `TestNewSegmentsGetASecondCopy…` | The product: [a segment that was built in part](bugs/a-segment-built-in-part-stays-on-one-disk.md) |
 | `TestAllCopies_AskersShareARollCall` | The test. A station whose heartbeats are a second behind proves `all_copies` by a busy roll, for its first 5 s and after each root. The test counted only the plain roll. That happened in 2 of 20 quick runs and in none of 72 starved ones, and the other station had answered twice each time, so no status rested on old answers. The test now waits for the heartbeats, and bounds both kinds |
 | `TestDelivery_looksOnlyAtWhatMoves` | By the code: a connection's writer could claim to list it as moving, and be held up before it did. The reader then passed the answer on with the connection unlisted. Both steps are now under one lock. In 12 runs of 200 the answer also came before the write had returned and been counted, which the test now waits for |
-| `TestALostBuildersShareIsBuiltAgain…` | The product. A small replay waited only 8 s for an epoch that was making the same segments again, and on a slow machine then did all its work a second time. It now waits while a small epoch moves, unless that has lacked old segments (the sequencer's scenario `slow-remake`) |
-| `TestATransferGoesOnAfterARestart/many_records_down` | The product. The saved start of a node that then came among others stayed on the boat's disk until its next fetch. One was left in 3 runs of 18, and the test allows one. A fetch now drops them at its end (`TestTheStartOfANodeThatComesAmongOthersIsDropped`) |
-| `TestCrowd_aRestartDoesNotFetchTheClaims…` | The product. A round trip under 0.5 s was timed by the process, so a wait of 3 ms for a core made a neighbour seem far. Stations then sent each other 1.3 MB to open their windows, and chose builders by such distances. The dialler now asks the kernel (`TestFirstRTT_leavesOutAWaitForACore`) |
+| `TestALostBuildersShareIsBuiltAgain…` | The product: [a replay overtook a slow epoch](bugs/a-replay-overtakes-a-slow-remake.md) |
+| `TestATransferGoesOnAfterARestart/many_records_down` | The product: [a saved start outlived its fetch](bugs/a-saved-start-outlives-its-fetch.md). One was left in 3 runs of 18, and the test allows one |
+| `TestCrowd_aRestartDoesNotFetchTheClaims…` | The product: [a busy core made a station seem far](bugs/a-busy-core-makes-a-station-seem-far.md) |
 | `TestACollectionDoesNotWalkTheRoots…` | The test. It passed only if its set-up was slow enough for the loaded root to expire: the collections then read 402 and 118 chunks, and otherwise 341 and 118, which is just over its third. A job that was not yet released added 47. It now dates that root and waits for the epochs, and read 402 and 118 in 30 runs of 30. Of the 118, about 90 are each root's own chunk, read seven times |
 | `TestABusyStationRefersNewQueries…` | The test, in 2 of 300 runs. A query hangs up at its last node, and the station drops a parcel whose end has yet to come. The boat now fetches to the end first |
 
-These are traced or guessed at, and not changed. All failed only at loads of 100 to 200 on 32 cores.
+These are traced or guessed at, and not changed. All failed only at loads of 100 to 330 on 32 cores.
 
 | Test | What is known |
 |---|---|
 | `TestAnOldHeadOfWhichOnlyAShareIsLeft…` | A boat's station gives up 0.6 s before the boat would, so as to tell it why. But the station's wait is renewed by nodes that it can't pass on yet. If those take it over 0.6 s, the boat exits 3 with "may be busy", and not 1 |
 | `TestAStationsRepairOfWhatIsLostForGoodEndsInTime` | [Local work is not on the clock](bugs/starved-repair-exits-late.md) |
 | `TestCrowd_aStationMovesItsOwnHead…`, `TestARunThatCannotSettleKeepsItsCopies` | Their set-ups' stations were starved for longer than a connection may be silent |
+| `TestANeighboursCommitOnANewerRootIsReadAtSea`, `TestNeighboursCommit_IsReadPastASilentNeighbour` | Once each, at 330. Their reads have timeouts of 2 and 4 s, and a search for neighbours listens for one |
+| `TestCopiesAreListedAndCompressedOnce`, `TestACustodianIsSentOnlyWhatHasChanged`, `TestNobodyJoinsInACutOffHarbour` | They did not fail again, and are not traced |
 | `TestRevoke_ABoatLeavesTheRoot…` | Once. A station took 23 s to start, and did not trust its restart marker. The disk was full minutes later. It has not repeated |
