@@ -9,7 +9,7 @@ The run was of `a518bc76`, and took 802 core-hours with its start. [The manual](
 That commit had passed the same phases on one machine, and a crowd of 250 stations and 3,750 boats with faults. The stations' logs were copied while the first burst was being prepared.
 
 1. **In a burst, none of them is a hot spot. In the herd, the sequencer is nearly full and the witnesses fail requests, but the time goes in the query, whose bytes a few other stations send.** [Below](#hot-spots).
-2. **They come through, with no call failed, no wrong answer and no sequencer deposed.** But the load was cut short at 180 million records, and a burst takes four times its limit.
+2. **They come through, with three syncs of the load repeated, no wrong answer and no sequencer deposed.** But the load was cut short at 180 million records, and a burst takes four times its limit.
 
 ## Where the time goes
 Times are seconds from the start of the step. A triple is when half, 90% and the last had finished. [How each is measured](../tools/bench/scale/README.md#where-the-time-goes).
@@ -111,3 +111,5 @@ All stations were restarted in the middle of one burst, by a slip. Its calls set
 [Long queues](long-queues.md) has the causes. Their fixes have run only in the simulator.
 
 **A wrong guess:** from reading the code, the crowd at one group was put down to each job reading the logs of its runs' bases. Counting showed no such request.
+
+**No test is expected to fail for this,** as the wait of the last of 3,750 boats shows only on real machines.

@@ -82,10 +82,13 @@ func HandIns(ctx context.Context, db *atlas.DB, q Query) ([]HandIn, error) {
 		}
 		count(d, q.Rules, func(c cell) *HandIn {
 			commit, known := authors[c]
-			if !known { // it was there from the start, or the last edit has brought it to light
-				if commit, known = authors[alive]; !known || d.Before.Live() {
-					commit = edits[len(edits)-1].commit
+			for _, adding := range []cell{alive, saved} {
+				if !known && !d.Before.Live() { // it was there from the start
+					commit, known = authors[adding]
 				}
+			}
+			if !known { // the last edit has brought it to light
+				commit = edits[len(edits)-1].commit
 			}
 			return &all[places[commits[commit].Author]]
 		})
