@@ -189,8 +189,12 @@ These are traced or guessed at, and not changed. All failed only at loads of 100
 | Test | What is known |
 |---|---|
 | `TestAnOldHeadOfWhichOnlyAShareIsLeft…` | A boat's station gives up 0.6 s before the boat would, so as to tell it why. But the station's wait is renewed by nodes that it can't pass on yet. If those take it over 0.6 s, the boat exits 3 with "may be busy", and not 1 |
-| `TestAStationsRepairOfWhatIsLostForGoodEndsInTime` | [Local work is not on the clock](bugs/starved-repair-exits-late.md) |
+| `TestAStationsRepairOfWhatIsLostForGoodEndsInTime` | [Local work is not on the clock](bugs/starved-repair-exits-late.md). Raced at a load of 60, it has 0.9 s to spare |
 | `TestCrowd_aStationMovesItsOwnHead…`, `TestARunThatCannotSettleKeepsItsCopies` | Their set-ups' stations were starved for longer than a connection may be silent |
 | `TestANeighboursCommitOnANewerRootIsReadAtSea`, `TestNeighboursCommit_IsReadPastASilentNeighbour` | Once each, at 330. Their reads have timeouts of 2 and 4 s, and a search for neighbours listens for one |
 | `TestCopiesAreListedAndCompressedOnce`, `TestACustodianIsSentOnlyWhatHasChanged`, `TestNobodyJoinsInACutOffHarbour` | They did not fail again, and are not traced |
-| `TestRevoke_ABoatLeavesTheRoot…` | Once. A station took 23 s to start, and did not trust its restart marker. The disk was full minutes later. It has not repeated |
+| `TestRevoke_ABoatLeavesTheRoot…` | Once. A station took 23 s to start, and did not trust its restart marker. It has not repeated. See below for a likely cause |
+
+**All tests on a machine share one volatile folder.** In one run, `TestClonesOnBothSidesOfASplitLoseNothing` found a new writer, and the stations of two other attack tests
+waited after a restart as if they had been rebooted. By its files' dates, `/dev/shm/tidewater-0` had been emptied just then. Nothing in `make test` was found that does so.
+A peer whose clock is over three weeks ahead would, as under `checker run --clocks --plain`, so don't run one beside the tests.
