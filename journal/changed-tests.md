@@ -977,6 +977,7 @@ The reader wrote none of these changes, and read every test that had lost a line
 | `TestCSVExport_StartsNoFormula`, `TestAGeneralizedNameKeepsNoWord…` | Stricter |
 | The page's tests of undoing | Yes. An undo that is refused no longer asks first, and they want the same errors. `handins` wants a new count as exactly as the old |
 | `TestAFlawedPositionIsShared` | It is new. A record that must stay exact got another latitude, as one that shares a coordinate with a flawed position is now hidden |
+| `TestSyncedDrive_LeavesOutNoRecordAfterAThird…` | It is new, and **was loosened after it was written:** it allows exit 3 if the seal has no summary, which is up to the run. It never allows a short answer. That exit is [a known issue](bugs/synced-drive-ends-a-kept-area-at-sea.md) |
 | Those that clone a disk, and the rest | Yes. Only types, signatures and stand-ins have changed |
 
 Eight tests of known bugs had stood among the proved limits or the chosen behaviour, on grounds that were only a cost. They are known issues again, and [the list](bug-list.md#the-205-rows-that-were-known-at-30dd7ed6) says why.
