@@ -1292,3 +1292,5 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | `import-replaces-more-than-its-preview` | An import replaces edits that came after its preview | page | [Fixed](bugs/import-replaces-more-than-its-preview.md) |
 | `summary-splits-a-name-that-it-offers` | Summary takes an offered name with a comma for two | page | [Fixed](bugs/the-page-offers-what-it-does-not-find.md) |
 | `data-set-row-finds-more-than-it-counts` | A data set's row counts blank names apart, and finds them too | page | [Fixed](bugs/the-page-offers-what-it-does-not-find.md) |
+| `waiting-searches-starve-kept-queries` | Two dozen searches that wait for a silent station make a kept query fail over HTTP | trial of the later fixes | [Fixed](bugs/requests-that-took-no-hold.md) |
+| `a-point-folds-a-symbol` | The types `Co.conc` and `CO.conc` are added up | trial of the later fixes | [Fixed](bugs/a-short-word-splits-a-type.md) |

@@ -14,3 +14,5 @@ At first `wt` was none even by itself, and the test of the fixes found a water t
 and keeps only the matches of a measurement, exits 3 for that until it has synced.
 
 **Test.** `TestAShortWordOfATypeMayStartWithACapital`.
+
+A later trial found that the point of `Co.conc`, as R writes a heading, joined cobalt with `CO.conc`. A point now marks an abbreviation only before a space or the end.

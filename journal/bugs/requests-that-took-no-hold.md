@@ -9,11 +9,11 @@
 | Four GeoParquet exports of 1 MB records | 1,050 | 595 | The writer took no hold |
 | Sixteen of 10 kB records | 1,213 | 590 | The same |
 | One of 16,000 fields | 1,090 | 642 | Each column had a page of up to 256 KiB, and a buffer of 32 |
-| 300 plain queries over HTTP | Over 1,600 | 657 | Each has spools and buffers of some 5 MiB, and took no hold |
+| 300 plain queries over HTTP | Over 1,600 | 594 | Each has spools and buffers of some 5 MiB, and took no hold |
 | Four imports of a Parquet file with long texts | 1,200 to 1,285 | 604 | Each could open 384 MiB of pages |
 
 **Fix.** All five draw on [the budget](../one-budget-of-memory.md). A body is spooled, and then takes a hold that lasts as long as
-its request. A search over HTTP takes 10 MiB, and eight may always run. An import takes twice its open pages. A tally looks at its size after every 32 KiB of records, and counts its queue once that is as long. An export asks
+its request. A spool goes to its file after 128 KiB while the budget is spent. An import takes twice its open pages. A tally looks at its size after every 32 KiB of records, and counts its queue once that is as long. An export asks
 for four row groups and 32 KiB a column, and the columns' pages share 16 MiB. It no longer writes each page's least and greatest
 value into that page's header: 200 MB of long values had made a file of 521. The statistics of each column and the column index remain.
 
@@ -21,8 +21,10 @@ value into that page's header: 200 MB of long values had made a file of 521. The
 bodies held up every other body of over 200 kB, without end. No hold is now taken while a client is waited for, and over
 HTTP none of these waits outlasts the request's timeout.
 
+**So had the second.** Each search first took a hold of 10 MiB. Two dozen that only waited for a silent station then kept out a kept query, which got 503. Searches now take no hold, as their spools can do with less.
+
 **Cost.** Large requests wait their turn. A JSON body of over 4 MiB needs that room in `TMPDIR`. An export of over 64 columns has
 smaller pages.
 
-**Tests.** `TestLargeBodiesWaitForMemory`, `TestStalledBodiesHoldUpNoOther`, `TestManySearchesWaitForMemory`, `TestLargeParquetPagesWaitForMemory`,
+**Tests.** `TestLargeBodiesWaitForMemory`, `TestStalledBodiesHoldUpNoOther`, `TestASpoolHoldsLittleWhileTheBudgetIsSpent`, `TestSearchesThatWaitHoldUpNoOther`, `TestLargeParquetPagesWaitForMemory`,
 `TestATallyOfLongValuesAsksForRoomAsItGrows`, `TestGeoParquetAsksForTheMemoryThatItTakes`.

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tidewater"
-	"tidewater/internal/base/memory"
 )
 
 func TestLargeBodiesWaitForMemory(t *testing.T) {
@@ -59,28 +58,21 @@ func (db busyDB) Query(ctx context.Context, _ tidewater.Query, _ io.Writer) (tid
 	return tidewater.QueryResult{}, ctx.Err()
 }
 
-func TestManySearchesWaitForMemory(t *testing.T) {
-	const many = memory.Ceiling / searchBytes
-	db := busyDB{begun: make(chan struct{}, many)}
+func TestSearchesThatWaitHoldUpNoOther(t *testing.T) {
+	db := busyDB{begun: make(chan struct{})}
 	handler := Handler(db, Options{})
-	search := func(ctx context.Context) {
-		handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", "http://127.0.0.1/api/query", nil))
-	}
-	ctx, end := context.WithCancel(t.Context())
+	ctx, end := context.WithTimeout(t.Context(), time.Minute)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer end()
-	impatient, cancel := context.WithCancel(t.Context())
-	cancel()
-	for n := range many {
-		if search(impatient); len(db.begun) == 0 && n < leastSearches {
+	for n := range 100 {
+		running.Go(func() {
+			handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", "http://127.0.0.1/api/query", nil))
+		})
+		select {
+		case <-db.begun:
+		case <-ctx.Done():
 			t.Fatalf("only %d searches run at once", n)
-		} else if len(db.begun) == 0 {
-			return // it would have had to wait
 		}
-		<-db.begun
-		running.Go(func() { search(ctx) })
-		<-db.begun
 	}
-	t.Errorf("%d searches run at once", many)
 }

@@ -71,7 +71,7 @@ func Handler(db tidewater.DB, o Options) http.Handler {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &server{db: db, Options: o, searches: memory.Share{Floor: leastSearches * searchBytes}}
+	s := &server{db: db, Options: o}
 	s.tickets.load(o.TicketFile)
 	mux := http.NewServeMux()
 	for _, r := range s.routes() {
@@ -88,8 +88,7 @@ type server struct {
 	views   views
 	tickets tickets
 	given   givenAnswers
-
-	searches, exports memory.Share
+	exports memory.Share
 
 	correcting sync.Mutex // see unlessOutdated
 }
@@ -198,7 +197,7 @@ func (s *server) handle(rt route) http.Handler {
 		out := &reply{header: http.Header{}}
 		ctx, err := checkParams(r, rt.params)
 		if err == nil {
-			err = s.inTurn(rt, out, r.WithContext(ctx))
+			err = rt.handler(out, r.WithContext(ctx))
 		}
 		var body *io.SectionReader
 		if err == nil {
@@ -216,25 +215,6 @@ func (s *server) handle(rt route) http.Handler {
 			s.fail(w, r, err)
 		}
 	})
-}
-
-const (
-	// searchBytes is about what a search takes, for its walk and the spools of its records and its reply.
-	searchBytes = 2*scratch.SpoolMemory + 2<<20
-	// leastSearches may always run, so that one which waits for a station doesn't hold up the page.
-	leastSearches = 8
-)
-
-// inTurn runs a route's handler. One that takes a filter first waits for memory, unless it may itself wait for news.
-func (s *server) inTurn(rt route, out *reply, r *http.Request) error {
-	if slices.Contains(rt.params, "bbox") && !r.URL.Query().Has("wait") {
-		hold := s.searches.Hold()
-		defer hold.Release()
-		if err := awaitMemory(r.Context(), hold, searchBytes); err != nil {
-			return err
-		}
-	}
-	return rt.handler(out, r)
 }
 
 // awaitMemory resizes a hold, and waits for that no longer than the request's timeout.

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+
+	"tidewater/internal/base/memory"
 )
 
 func TestFile_givesWhatWasWritten(t *testing.T) {
@@ -46,5 +48,26 @@ func TestSpool_givesNoDamagedByte(t *testing.T) {
 		if got, err := io.ReadAll(r); err == nil || !strings.Contains(err.Error(), "damaged") || !bytes.HasPrefix(want, got) {
 			t.Errorf("after a flip at %d it gives %d bytes, and %v", at, len(got), err)
 		}
+	}
+}
+
+func TestASpoolHoldsLittleWhileTheBudgetIsSpent(t *testing.T) {
+	var share memory.Share
+	hold := share.Hold()
+	defer hold.Release()
+	if err := hold.Resize(t.Context(), memory.Ceiling); err != nil {
+		t.Fatal(err)
+	}
+	var s Spool
+	defer s.Close()
+	line := bytes.Repeat([]byte("0123456"), 100)
+	for range SpoolMemory / 2 / len(line) {
+		if _, err := s.Write(line); err != nil || cap(s.tail) > 2*leastSpoolMemory {
+			t.Fatalf("it holds %d bytes: %v", cap(s.tail), err)
+		}
+	}
+	r, _ := s.Reader()
+	if got, err := io.ReadAll(r); err != nil || !bytes.Equal(got, bytes.Repeat(line, SpoolMemory/2/len(line))) {
+		t.Errorf("%d other bytes came back: %v", len(got), err)
 	}
 }

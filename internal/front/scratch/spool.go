@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"tidewater/internal/base/memory"
 )
 
 // An answer is read in blocks of whole lines, which several cores can work on. See journal/speed-of-files.md.
@@ -14,8 +16,12 @@ const (
 	MaxBlocks  = 8 // at work at once, which bounds their memory
 )
 
-// SpoolMemory is the most that a Spool holds in memory.
-const SpoolMemory = 4 << 20
+const (
+	// SpoolMemory is the most that a Spool holds in memory.
+	SpoolMemory = 4 << 20
+	// leastSpoolMemory is what it makes do with while the peer's budget is spent.
+	leastSpoolMemory = 128 << 10
+)
 
 // A Spool holds bytes until all of them are known: in memory while they are
 // few, and then in a temporary file. The zero value is ready for use.
@@ -29,9 +35,13 @@ type Spool struct {
 }
 
 func (s *Spool) Write(p []byte) (int, error) {
+	before := len(s.tail)
 	s.tail = append(s.tail, p...)
 	s.Size += int64(len(p))
-	if len(s.tail) >= cmp.Or(s.firstFlush, SpoolMemory) {
+	if len(s.tail)/leastSpoolMemory > before/leastSpoolMemory && memory.Spent() {
+		s.flush()
+		s.tail = nil
+	} else if len(s.tail) >= cmp.Or(s.firstFlush, SpoolMemory) {
 		s.flush()
 	}
 	if s.Err != nil {

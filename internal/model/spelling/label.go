@@ -18,7 +18,7 @@ func Fold(label string) string {
 		start := len(label) - len(strings.TrimLeftFunc(label, func(r rune) bool { return !unicode.IsLetter(r) }))
 		end := len(label) - len(strings.TrimLeftFunc(label[start:], unicode.IsLetter))
 		word := label[start:end]
-		isShortened := len(word) == 2 && strings.HasPrefix(label[end:], ".") // no symbol takes a point
+		isShortened := len(word) == 2 && strings.HasPrefix(label[end:]+" ", ". ") // no symbol ends in a point, but R joins words by one
 		if lower := strings.ToLower(word); lower != word && (!isSymbol(word) || isShortened || slices.Contains(shortWords, lower) ||
 			word != whole && slices.Contains(smallWords, lower)) {
 			word = lower

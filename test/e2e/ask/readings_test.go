@@ -172,9 +172,10 @@ func whereAll(where string) Filter { return Filter{Where: strings.Split(where, "
 func TestAShortWordOfATypeMayStartWithACapital(t *testing.T) {
 	wantFound(t, []string{
 		measuredAll("wet wt|1|g", "no. of eggs|9|", "NO|1|nmol"), measuredAll("Wet Wt|2|g", "No. of eggs|9|"), measuredAll("WET WT|3|g", "No|1|"),
-		measuredAll("NO. OF EGGS|9|", "WT|12|"), measuredAll("Wt|300|"),
+		measuredAll("NO. OF EGGS|9|", "WT|12|"), measuredAll("Wt|300|", "Co.conc|3|", "CO.conc|40|"),
 	}, whereAll, map[string]string{
 		"measurement:wet wt>0": "0 1 2", "measurement:no. of eggs>5": "0 1 3", "measurement:NO>0": "0", "measurement:wt>0": "4",
+		"measurement:Co.conc>10": "", "measurement:CO.conc>10": "4",
 	})
 }
 
