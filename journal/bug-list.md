@@ -1233,6 +1233,7 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | `a-segment-built-in-part-is-not-made-again` | A segment that one side built in part is replayed when its twin is lost, though the sequencer has its epoch | the tests under load | [Fixed](bugs/a-segment-built-in-part-is-not-made-again.md) |
 | `a-sender-of-batches-waits-for-itself` | A station stops in mid-answer, and the boat waits 18 s and fetches 2.5 times the bytes | CI | [Fixed](bugs/a-sender-of-batches-waits-for-itself.md) |
 | `a-segment-built-in-part-stays-on-one-disk` | A new segment stays on one disk if a second custodian's loss is noticed late | the tests under load | [Fixed](bugs/a-segment-built-in-part-stays-on-one-disk.md) |
+| `a-parcel-is-dropped-just-before-its-end` | A station fetches a parcel again that a query has read to its last node | the tests under load | [Fixed](bugs/a-parcel-is-dropped-just-before-its-end.md) |
 | `a-replay-overtakes-a-slow-remake` | A replay repeats the work of an epoch that takes over 8 s to make its segments again | the tests under load | [Fixed](bugs/a-replay-overtakes-a-slow-remake.md) |
 | `a-saved-start-outlives-its-fetch` | The start of a broken transfer stays on a boat's disk after the transfer has ended | the tests under load | [Fixed](bugs/a-saved-start-outlives-its-fetch.md) |
 | `a-busy-core-makes-a-station-seem-far` | A busy machine takes nearby stations for far, and sends them padding | the tests under load | [Fixed](bugs/a-busy-core-makes-a-station-seem-far.md) |

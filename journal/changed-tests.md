@@ -962,7 +962,7 @@ The reader wrote none of these changes, and read every test that had lost a line
 
 | Test | As strict as before? |
 |---|---|
-| `TestABusyStationRefersNewQueries…` | **No.** What it counts is now a fetch to the end, and the query after that reads the boat's own store. So nothing shows that a *query's* parcel is kept for the next boat, and the product [does drop one](flaky-tests.md#after-8e119f03) now and then. Such a fetch takes any order, so `TestParcelsInOrder/referred` no longer has its parcels in order |
+| `TestABusyStationRefersNewQueries…` | **No, so it is as it was, and [the product is mended](bugs/a-parcel-is-dropped-just-before-its-end.md).** What it counted was a fetch to the end, and the query after that read the boat's own store. So nothing showed that a *query's* parcel is kept for the next boat, and `TestParcelsInOrder/referred` took them in any order |
 | `TestACollectionDoesNotWalkTheRoots…` | **Its limit is the same, but it now runs only the case that meets it.** The first collection reads 402 chunks if it expires the loaded root, and otherwise 341, of which the later 118 are over a third. It still catches a later one that walks the roots |
 | `TestAllCopies_AskersShareARollCall` | Yes. It waits for the heartbeats first, has the same bound on the plain roll, and now bounds the busy one too. It no longer meets a station that has just learned a root |
 | `TestDelivery_looksOnlyAtWhatMoves` | Yes. It waits for the write to return, and then wants the same |

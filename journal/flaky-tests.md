@@ -182,7 +182,7 @@ Every test that clones a disk now uses `test/crashdisk`, which keeps all three a
 | `TestATransferGoesOnAfterARestart/many_records_down` | The product: [a saved start outlived its fetch](bugs/a-saved-start-outlives-its-fetch.md). One was left in 3 runs of 18, and the test allows one |
 | `TestCrowd_aRestartDoesNotFetchTheClaims…` | The product: [a busy core made a station seem far](bugs/a-busy-core-makes-a-station-seem-far.md) |
 | `TestACollectionDoesNotWalkTheRoots…` | The test. It passed only if its set-up was slow enough for the loaded root to expire: the collections then read 402 and 118 chunks, and otherwise 341 and 118, which is just over its third. A job that was not yet released added 47. It now dates that root and waits for the epochs, and read 402 and 118 in 30 runs of 30. Of the 118, about 90 are each root's own chunk, read seven times |
-| `TestABusyStationRefersNewQueries…` | The test, in 2 of 300 runs. A query hangs up at its last node, and the station drops a parcel whose end has yet to come. The boat now fetches to the end first |
+| `TestABusyStationRefersNewQueries…` | The product, in 2 of 300 runs: [a parcel was dropped just before its end](bugs/a-parcel-is-dropped-just-before-its-end.md). The test is unchanged |
 
 These are traced or guessed at, and not changed. All failed only at loads of 100 to 330 on 32 cores.
 

@@ -14,7 +14,6 @@ import (
 
 	"tidewater/internal/base/op"
 	"tidewater/internal/merge/fetch"
-	"tidewater/internal/model/history"
 	"tidewater/internal/model/index"
 	"tidewater/internal/model/nodebatch"
 	"tidewater/internal/net/link"
@@ -315,12 +314,8 @@ func TestABusyStationRefersNewQueriesAndPassesOnRepeatedOnes(t *testing.T) {
 	station.server.traffic.novel = mostRelayed
 	sh.stations[1].Node.Close() // a custodian that the boat can't reach
 	fetchedAshore := func() int64 {
-		before, boat := station.Node.Requests(), sh.boatAt(station)
-		// A query may hang up between a parcel's last node and its end, and the station then drops the parcel.
-		if err := boat.reader().Ensure(patient, fetch.Want{From: history.Tree(sh.top), Select: documents, AnyOrder: true}); err != nil {
-			t.Fatal(err)
-		}
-		sh.query(boat)
+		before := station.Node.Requests()
+		sh.query(sh.boatAt(station))
 		return station.Node.Requests() - before
 	}
 	lacked := len(slices.DeleteFunc(slices.Clone(sh.segments), func(s prolly.Subtree) bool { return station.Store.Has(s.Hash) }))
@@ -565,6 +560,32 @@ func TestPacking(t *testing.T) {
 					t.Errorf("its pieces were of kinds %v: %v", kinds, err)
 				}
 			})
+		})
+	}
+}
+
+func TestAParcelWhoseReaderHasLeftIsKeptIfOnlyItsEndWasToCome(t *testing.T) {
+	for next, kept := range map[string]bool{"end": true, "piece": false, "nothing": false} {
+		synctest.Test(t, func(t *testing.T) {
+			var cache parcelCache
+			left := make(chan struct{})
+			p := cache.open(chunk.Hash{1}, false, func(ctx context.Context, p *parcel) error {
+				_ = p.add([]byte{pieceColumns, 1})
+				switch <-left; next {
+				case "piece":
+					return p.add([]byte{pieceColumns, 2})
+				case "nothing":
+					<-ctx.Done()
+				}
+				return ctx.Err()
+			})
+			synctest.Wait()
+			p.release()
+			close(left)
+			time.Sleep(parcelCacheLife / 2)
+			if found := cache.find(p.key) != nil; found != kept || !kept && cache.bytes != 0 {
+				t.Errorf("after %s, kept is %t, with %d bytes", next, found, cache.bytes)
+			}
 		})
 	}
 }

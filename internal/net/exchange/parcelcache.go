@@ -21,6 +21,8 @@ const (
 	maxParcelCacheBytes = 160 << 20
 	// parcelCacheLife is how long a parcel waits for another reader.
 	parcelCacheLife = 30 * time.Second
+	// A query hangs up at its last node, before the parcel's end. That has endWait to come, and any other piece drops the parcel.
+	endWait = time.Second
 )
 
 var errTooLarge = errors.New("there is no room for more of the parcel")
@@ -118,7 +120,10 @@ func (p *parcel) add(piece []byte) error {
 	for len(sh.unread) > 0 && (sh.bytes+len(piece) > parcelCacheBytes || memory.Spent()) {
 		sh.drop(sh.unread[0])
 	}
-	if p.readers == 0 || p.bytes+len(piece) > maxParcelBytes || sh.bytes+len(piece) > maxParcelCacheBytes {
+	if p.readers == 0 {
+		sh.drop(p)
+		return errTooLarge
+	} else if p.bytes+len(piece) > maxParcelBytes || sh.bytes+len(piece) > maxParcelCacheBytes {
 		return errTooLarge
 	}
 	p.pieces, p.bytes, sh.bytes = append(p.pieces, piece), p.bytes+len(piece), sh.bytes+len(piece)
@@ -143,6 +148,9 @@ func (p *parcel) finish(err error) {
 	} else if err != nil {
 		end = endBroken
 		p.parcels.forget(p) // the next to ask starts afresh
+	}
+	if end == endWhole && slices.Contains(p.parcels.unread, p) {
+		p.expiry.Reset(parcelCacheLife)
 	}
 	p.pieces = append(p.pieces, []byte{end})
 	p.signal()
@@ -169,12 +177,15 @@ func (p *parcel) release() {
 	if p.readers--; p.readers > 0 {
 		return
 	}
-	if !p.ended() || sh.parcels[p.key] != p {
+	life := parcelCacheLife
+	if len(p.pieces) == 0 || sh.parcels[p.key] != p {
 		sh.drop(p)
 		return
+	} else if !p.ended() {
+		life = endWait
 	}
 	sh.unread = append(sh.unread, p)
-	p.expiry = time.AfterFunc(parcelCacheLife, func() {
+	p.expiry = time.AfterFunc(life, func() {
 		sh.mu.Lock()
 		defer sh.mu.Unlock()
 		if p.readers == 0 {
