@@ -919,7 +919,7 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | | Fixed | Proved | Open, in whole or part |
 |---|---|---|---|
 | Reproduced at `30dd7ed6` | 200 | 0 | 0 |
-| Found since | 134 | 1 | 5 |
+| Found since | 137 | 1 | 5 |
 
 ### Reproduced at `30dd7ed6`: edits
 | Bug | What goes wrong | Found by | State |

@@ -958,7 +958,7 @@ These changed after that reading, and each had a reader who did not write it.
 
 ## After `8e119f03`
 The reader wrote none of these changes, and read every test that had lost a line or gained one inside an older case. No limit, timing or seed was loosened, and no older test got a skip or a retry.
-**Two tests had their workload changed after a failure.** No promise has changed: `docs/promises.md` is the same, and the full list differs in one link.
+**Two tests had their workload changed after a failure,** and one of those is put right. No promise has changed: `docs/promises.md` is the same, and the full list differs in one link.
 
 | Test | As strict as before? |
 |---|---|
@@ -978,6 +978,7 @@ The reader wrote none of these changes, and read every test that had lost a line
 | The page's tests of undoing | Yes. An undo that is refused no longer asks first, and they want the same errors. `handins` wants a new count as exactly as the old |
 | `TestAFlawedPositionIsShared` | It is new. A record that must stay exact got another latitude, as one that shares a coordinate with a flawed position is now hidden |
 | `TestSyncedDrive_LeavesOutNoRecordAfterAThird…` | It is new, and **was loosened after it was written:** it allows exit 3 if the seal has no summary, which is up to the run. It never allows a short answer. That exit is [a known issue](bugs/synced-drive-ends-a-kept-area-at-sea.md) |
+| `TestManySearchesWaitForMemory`, new and gone again | It pinned [a wait that starved kept queries](bugs/requests-that-took-no-hold.md). Its successors want no wait, and small spools. No test bounds the memory of many searches together |
 | Those that clone a disk, and the rest | Yes. Only types, signatures and stand-ins have changed |
 
 Eight tests of known bugs had stood among the proved limits or the chosen behaviour, on grounds that were only a cost. They are known issues again, and [the list](bug-list.md#the-205-rows-that-were-known-at-30dd7ed6) says why.
