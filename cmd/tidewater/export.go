@@ -112,6 +112,8 @@ func saveExport(path string, answer *export.Answer, format export.Format, layout
 	for _, name := range []string{target, path} {
 		if format == export.NDJSON && isFile(target) {
 			beside[name+dwc.CreditsSuffix], beside[name+dwc.OriginsSuffix] = creditsWriter(answer), originsWriter(answer)
+		} else if isFile(target) {
+			beside[name+dwc.OriginsSuffix] = nil
 		}
 	}
 	names := slices.Sorted(maps.Keys(beside))

@@ -31,6 +31,7 @@ const OriginsSuffix = ".origins"
 type backup struct {
 	origins  []tidewater.Origin
 	originOf *scratch.Map // by id
+	listsIDs bool
 	lines    scratch.Spool
 	extents  [][][2]int64 // by origin, the offsets and sizes of its lines
 }
@@ -44,6 +45,11 @@ func importBackup(ctx context.Context, db tidewater.DB, path string, how tidewat
 	}
 	if o.origin = new(tidewater.Origin); len(b.origins) == 1 {
 		o.origin = &b.origins[0]
+		if b.listsIDs { // the file may have been written over since, and its records have another licence
+			if err := b.eachLine(ctx, path, func(int, []byte) error { return nil }); err != nil {
+				return Result{}, err
+			}
+		}
 	}
 	trial := how
 	trial.DryRun = how.DryRun || len(b.origins) > 1 // so that a refusal comes before the first commit
@@ -86,6 +92,7 @@ func (b *backup) parseOrigins(r io.Reader, name string) error {
 			b.origins = append(b.origins, origin)
 		} else if json.Unmarshal(line, &[]any{&place, &id}) == nil && place < uint(len(b.origins)) {
 			b.originOf.Set(id, strconv.Itoa(int(place)))
+			b.listsIDs = true
 		} else {
 			return op.BadInput("%s, line %d is damaged; get a sound copy, or remove that file to give every record all the credits", name, n)
 		}
@@ -96,15 +103,14 @@ func (b *backup) parseOrigins(r io.Reader, name string) error {
 	return b.originOf.Err
 }
 
-// sortLines refuses a record that has no origin, as it would lose its licence.
-func (b *backup) sortLines(ctx context.Context, path string) error {
+// eachLine visits the records with their origins' places. It refuses one that has no origin, as it would lose its licence.
+func (b *backup) eachLine(ctx context.Context, path string, visit func(place int, line []byte) error) error {
 	src, err := openSource(ctx, path, "", formatNDJSON, nil, nil)
 	if err != nil {
 		return err
 	}
 	defer src.Close()
-	b.extents = make([][][2]int64, len(b.origins))
-	lines, offset := bufio.NewScanner(rawtable.DecodeBOM(src.in)), int64(0)
+	lines := bufio.NewScanner(rawtable.DecodeBOM(src.in))
 	lines.Buffer(nil, rawtable.MaxRow)
 	for n := 1; lines.Scan(); n++ {
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
@@ -116,7 +122,18 @@ func (b *backup) sortLines(ctx context.Context, path string) error {
 			return cmp.Or(b.originOf.Err, op.BadInput("%s, line %d: %[1]s%[3]s doesn't say which data set record %q is of, so nothing was "+
 				"imported; import that record by itself, or remove that file to give every record all the credits", path, n, OriginsSuffix, id))
 		}
-		size, err := fmt.Fprintf(&b.lines, "%s\n", lines.Bytes())
+		if err := visit(place, lines.Bytes()); err != nil {
+			return err
+		}
+	}
+	return lines.Err()
+}
+
+func (b *backup) sortLines(ctx context.Context, path string) error {
+	b.extents = make([][][2]int64, len(b.origins))
+	var offset int64
+	return b.eachLine(ctx, path, func(place int, line []byte) error {
+		size, err := fmt.Fprintf(&b.lines, "%s\n", line)
 		if err != nil {
 			return err
 		}
@@ -126,8 +143,8 @@ func (b *backup) sortLines(ctx context.Context, path string) error {
 			b.extents[place] = append(own, [2]int64{offset, int64(size)})
 		}
 		offset += int64(size)
-	}
-	return lines.Err()
+		return nil
+	})
 }
 
 // restore imports each origin's lines. Its result has the counts of the whole file's trial, and the last root.

@@ -94,3 +94,21 @@ func FuzzOrigins(f *testing.F) {
 		}
 	})
 }
+
+func TestBackup_OfOneOriginDoesNotLicenseOtherRecords(t *testing.T) {
+	d := newDesk(t)
+	open := tidewater.Credit{Title: "Open", Licence: "CC0"}
+	d.mustBring("occurrenceID\na\nb\n", Options{Credit: open})
+	path, _ := d.backUp(tidewater.Filter{})
+	again := desk{newPeer(t), t}
+	_, err := Import(t.Context(), again, path, tidewater.ImportOptions{}, Options{})
+	must(t, err)
+	if _, got := again.backUp(tidewater.Filter{}); len(got) != 1 || got[0].Credit != open {
+		t.Errorf("the records have the origins %+v", got)
+	}
+
+	must(t, os.WriteFile(path, []byte(`{"occurrenceID":"a"}`+"\n"+`{"occurrenceID":"z"}`), 0o600))
+	_, err = Import(t.Context(), again, path, tidewater.ImportOptions{}, Options{})
+	wantRefusal(t, err, `which data set record "z" is of`)
+	again.wantCount(tidewater.Filter{}, 2)
+}

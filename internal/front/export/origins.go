@@ -52,14 +52,11 @@ func (a *Answer) HasOrigins() bool {
 	return slices.ContainsFunc(a.Origins, func(o tidewater.Origin) bool { return o.Credit != tidewater.Credit{} || o.Events || o.Names != nil })
 }
 
-// WriteOrigins writes a line for each origin, as an object. If there are several, a line [N,ID] follows for each record.
+// WriteOrigins writes a line for each origin, as an object, and then a line [N,ID] for each record.
 func (a *Answer) WriteOrigins(w io.Writer) error {
 	out := bufio.NewWriter(w) // keeps its first error for Flush
 	for _, o := range a.Origins {
 		_ = json.NewEncoder(out).Encode(o)
-	}
-	if len(a.Origins) == 1 {
-		return out.Flush()
 	}
 	text, err := a.spans.Reader()
 	if err != nil {
@@ -68,7 +65,7 @@ func (a *Answer) WriteOrigins(w io.Writer) error {
 	spans := json.NewDecoder(text)
 	var span [2]int64
 	err = a.Each(func(record string) error {
-		if span[0] == 0 {
+		if span[0] == 0 && len(a.Origins) > 1 {
 			if err := spans.Decode(&span); err != nil {
 				return fmt.Errorf("read the records' origins: %w", err)
 			}
