@@ -1,6 +1,7 @@
 package revert
 
 import (
+	"strings"
 	"testing"
 
 	"tidewater/internal/model/record"
@@ -129,5 +130,30 @@ func TestRedo_BringsBackNoValueThatWasCorrected(t *testing.T) {
 	b.patch("x=4")
 	if b.revert(b.revert(redo)); b.sees() != "x=4 z=1|0,1" {
 		t.Errorf("the record is %s", b.sees())
+	}
+}
+
+func TestUndosOfAnUnsetAndAConcurrentPutBringTheFieldBack(t *testing.T) {
+	for _, first := range []func(*person, string) int{(*person).put, (*person).imports} {
+		for _, order := range [][2]int{{1, 2}, {2, 1}} {
+			p := newPlay(t)
+			a, b := p.people[0], p.people[1]
+			first(a, "x=1 z=1")
+			swap(a, b)
+			a.patch("x=")
+			b.put("z=1")
+			swap(a, b)
+			p.judge(func(law, format string, args ...any) {
+				if !strings.HasPrefix(law, "whole") && law != "apart, listed" { // the put lacks x
+					t.Errorf(format, args...)
+				}
+			})
+			if a.revert(order[0]); a.sees() != "z=1" {
+				t.Errorf("after the undo of %d the record is %s", order[0], a.sees())
+			}
+			if a.revert(order[1]); a.sees() != "x=1 z=1" || a.left != "" {
+				t.Errorf("after the undos of %v the record is %s, and %q is listed", order, a.sees(), a.left)
+			}
+		}
 	}
 }
