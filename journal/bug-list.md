@@ -1294,3 +1294,6 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | `data-set-row-finds-more-than-it-counts` | A data set's row counts blank names apart, and finds them too | page | [Fixed](bugs/the-page-offers-what-it-does-not-find.md) |
 | `waiting-searches-starve-kept-queries` | Two dozen searches that wait for a silent station make a kept query fail over HTTP | trial of the later fixes | [Fixed](bugs/requests-that-took-no-hold.md) |
 | `a-point-folds-a-symbol` | The types `Co.conc` and `CO.conc` are added up | trial of the later fixes | [Fixed](bugs/a-short-word-splits-a-type.md) |
+| `stale-origins-relicense-an-export` | An earlier export's `FILE.origins` gives its licence to the records that replace it | trial of the fixes | [Fixed](bugs/stale-origins-relicense-an-export.md) |
+| `two-undone-removals-leave-a-field-empty` | A field stays empty after the undos of its unset and of a concurrent put that lacks it | trial of the fixes | [Fixed](bugs/two-undone-removals-leave-a-field-empty.md) |
+| `a-relayed-correction-ends-exports` | A correction that comes by way of a third boat ends exports of a kept area at sea | trial of the fixes | [Open](bugs/a-relayed-correction-ends-exports.md) |

@@ -10,6 +10,7 @@ import (
 	. "tidewater"
 	"tidewater/internal/store/chunk"
 	. "tidewater/test/harness"
+	"tidewater/test/knownbug"
 )
 
 const (
@@ -189,4 +190,35 @@ func TestASwapBetweenTwoRootsBringsTheCreditsOfAMovedRecord(t *testing.T) {
 	if got.Incomplete || len(got.Datasets) != 1 || got.Datasets[0].Title != "Skates" {
 		t.Errorf("at sea, the credits are %+v", got)
 	}
+}
+
+// See journal/bugs/a-relayed-correction-ends-exports.md.
+func TestKnownBugACorrectionByWayOfAThirdBoatLacksItsCredit(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the credits are incomplete", func(t *testing.T) {
+		f := NewFleet(t, 1, 8)
+		const skate = `{"occurrenceID":"skate","decimalLatitude":10,"decimalLongitude":10}`
+		Must(f.Stations[0].Import(Patient, strings.NewReader(skate), ImportOptions{Message: Credit{Title: "Skates"}.Message("")}))
+		f.Stations[0].MustSync()
+		other, area := f.Join("boat"), Filter{BBox: "19,19,21,21"}
+		Must(other.Keep(Patient, Filter{BBox: "9,9,11,11"}))
+		f.Stations[0].MustCommit(Put(1))
+		f.Stations[0].MustSync()
+		carrier, boat := f.Join("boat"), f.Join("boat")
+		carrier.MustSync()
+		Must(boat.Keep(Patient, area))
+		Must(boat.Get(Patient, "skate", ""))
+		f.CutOff(true)
+		other.MustCommit(`{"op":"patch","id":"skate","set":{"decimalLatitude":20,"decimalLongitude":20}}`)
+		carrier.SyncWith(other.MustServe(ServeOptions{ManualSync: true}).Addr())
+		Check(t, other.Close())
+		boat.SyncWith(carrier.MustServe(ServeOptions{ManualSync: true}).Addr())
+		Check(t, carrier.Close())
+		got := Must(boat.Query(Hasty, Query{Filter: area, Credits: true}, io.Discard))
+		if got.Records != 1 {
+			t.Fatalf("the area has %d records", got.Records)
+		} else if got.Credits.Incomplete {
+			t.Error("the credits are incomplete")
+		}
+	})
 }
