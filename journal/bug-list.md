@@ -1297,3 +1297,4 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | `stale-origins-relicense-an-export` | An earlier export's `FILE.origins` gives its licence to the records that replace it | trial of the fixes | [Fixed](bugs/stale-origins-relicense-an-export.md) |
 | `two-undone-removals-leave-a-field-empty` | A field stays empty after the undos of its unset and of a concurrent put that lacks it | trial of the fixes | [Fixed](bugs/two-undone-removals-leave-a-field-empty.md) |
 | `a-relayed-correction-ends-exports` | A correction that comes by way of a third boat ends exports of a kept area at sea | trial of the fixes | [Open](bugs/a-relayed-correction-ends-exports.md) |
+| `review-says-an-undoer-added-the-record` | A record that a patch has saved counts as added by a later put or undo | trial of the fixes | [Fixed](bugs/review-says-an-undoer-added-the-record.md) |

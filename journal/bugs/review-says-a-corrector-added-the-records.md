@@ -7,7 +7,7 @@ They then counted as added by the corrector, and as changed by the boat that had
 
 **Cause.** [Undone commits are left out](review-blames-the-wrong-member.md), so the patch was the first edit to make the record live.
 
-**Fix.** A patch adds no record. It counts for that only if no whole write or revert since the root does, as when it has saved a
+**Fix.** A patch adds no record. It counts for that only if nothing else since the root has made it live, as when it has saved a
 record from an earlier delete. That replaces the special case for a patch that beats a delete. It costs nothing.
 To drop that author only if no whole write stands mended the first case, and failed the random histories.
 

@@ -99,3 +99,37 @@ func TestReview_CountsNoRecordAsAddedByACorrector(t *testing.T) {
 		})
 	}
 }
+
+func TestReview_CountsARecordAsAddedByThePatchThatSavedIt(t *testing.T) {
+	t.Parallel()
+	for name, later := range map[string]func(station, other *Peer){
+		"an undone delete": func(station, other *Peer) {
+			from := station.Head()
+			other.CommitLines(Remove("r"))
+			other.Call(station)
+			Must(revert.RunAll(t.Context(), station.DB, commitsOf(station, other, from), revert.Options{}))
+		},
+		"a put": func(station, other *Peer) {
+			other.CommitLines(Put("r", `"n":6`))
+			other.Call(station)
+		},
+	} {
+		s := NewSea(t, 4)
+		station, saver, other := s.Add(), s.Add(), s.Add()
+		other.CommitLines(Put("r", `"n":1`))
+		other.Call(station)
+		saver.Call(station)
+		other.CommitLines(Remove("r"))
+		other.Call(station)
+		since := station.Head()
+		saver.CommitLines(Patch("r", `"n":5`))
+		saver.Call(station)
+		other.Call(station)
+		later(station, other)
+		for _, h := range Must(review.HandIns(t.Context(), station.DB, review.Query{Since: since, To: station.Head()})) {
+			if isSaver := h.Member.ID == saver.Config().Signer.PublicKey(); isSaver != (h.Added == 1) {
+				t.Errorf("after %s, a member has added %d records, and has saved one: %t", name, h.Added, isSaver)
+			}
+		}
+	}
+}

@@ -83,11 +83,10 @@ func authorsOf(before record.State, edits []edit, isRevert func(commit int) bool
 		}
 		for name, value := range written {
 			c := cell{name, value}
-			if c == alive && !e.whole && !isRevert(e.commit) {
+			if _, wasSaved := authors[saved]; c == alive && (isRevert(e.commit) && wasSaved || !isRevert(e.commit) && !e.whole) {
 				c = saved
 			}
-			_, hasAuthor := authors[c]
-			if changes := now[name] != value || c == alive && !hasAuthor; changes && !(hasAuthor && isRevert(e.commit)) {
+			if _, hasAuthor := authors[c]; now[name] != value && !(hasAuthor && isRevert(e.commit)) {
 				authors[c] = e.commit
 			}
 			now[name] = value
