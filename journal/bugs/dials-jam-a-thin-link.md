@@ -22,3 +22,8 @@ Each is one run, on a busy machine, and includes the outage.
 begins just then. A boat whose first three stations are all down takes longer to reach a fourth.
 
 **Test.** `TestABoatThatHearsNoStationPacesItsSYNs`.
+
+## Still open
+Those figures are from before [later dials got their turns](spent-syn-budget-never-reaches-a-station.md). With those, on a busy machine, the
+`sync` took 45 s after an outage of 15 s, 67 s after one of 16, and exited 3 after one of 18. An earlier call after 18 s had lasted
+159 s, and its result was not read. So the jam is not gone, and too few runs were made to say how often it comes. Only the benchmark shows it.

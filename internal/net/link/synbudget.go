@@ -22,6 +22,18 @@ const (
 type synBudget struct {
 	mu   sync.Mutex
 	paid time.Time // when it will have been paid for
+	turn time.Time // when a connect that is not urgent last went beyond the budget
+}
+
+// takeTurn lets one more SYN go at each synPace. The first few flights can keep the budget spent, and their stations may be down.
+func (b *synBudget) takeTurn() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if time.Since(b.turn) < synPace {
+		return 0
+	}
+	b.turn = time.Now()
+	return oneSYN
 }
 
 // take returns how long a connect may last: life, or 0 if the budget is spent. An urgent one then still gets one SYN.
@@ -50,7 +62,10 @@ func (f *flight) allowed(life time.Duration, rank int64) time.Duration {
 	if !f.isToShore() || f.node.ShoreHeardSince(time.Now().Add(-seaTimeout)) {
 		return life
 	}
-	return f.node.syns.take(life, rank <= firstWave)
+	if life = f.node.syns.take(life, rank <= firstWave); life == 0 {
+		return f.node.syns.takeTurn()
+	}
+	return life
 }
 
 func (f *flight) isToShore() bool {

@@ -54,3 +54,14 @@ func TestABoatThatHearsNoStationPacesItsSYNs(t *testing.T) {
 		t.Error("an answer has not renewed the budget")
 	}
 }
+
+func TestABoatsFirstDialsLeaveALaterOneItsTurn(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	boat, live := f.node(member.Boat), f.station()
+	boat.racing.Add(firstWave)                 // as if those were under way
+	boat.syns.paid = time.Now().Add(time.Hour) // and kept the budget spent
+	if _, err := boat.Connect(t.Context(), at(live)); err != nil {
+		t.Error(err)
+	}
+}
