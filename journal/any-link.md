@@ -88,7 +88,7 @@ first was enough for 3 stations. With 14, no run that we saw to its end had succ
 
 **It is not wholly cured.** With 14 stations and outages of 15, 21 and 26 s, the first run had not connected 55 s after the link came back, and the others
 had their roots in 24 and 25 s. We did not trace that one. By arithmetic, twelve flights of a serving boat still offer somewhat more than the link carries, so one missed
-answer can start a jam. [A budget of SYNs for the whole node](bugs/dials-jam-a-thin-link.md) came later. A boat that remembers a thin link dials three at most.
+answer can start a jam. [A budget of SYNs for the whole node](bugs/dials-jam-a-thin-link.md) was tried later, and undone. A boat that remembers a thin link dials three at most.
 
 The price is that a boat which is left to itself finds a link that has come back up to a second later. A `sync` still sends a SYN at once.
 

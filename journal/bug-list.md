@@ -677,7 +677,7 @@ and that an open one is in the known issues.
 
 | Fixed | No bug | Proved | Open, with a test that is expected to fail | Open, without one |
 |---|---|---|---|---|
-| 49 | 17 | 28 | 65 | 46 |
+| 48 | 17 | 28 | 65 | 47 |
 
 ### The rows: lost data
 | Row | What went wrong | End | Test |
@@ -812,7 +812,7 @@ and that an open one is in the known issues.
 | K110 | Losing the sequencer's site costs over 10 s | [Open](faults-on-real-machines.md) | None: only real machines show it |
 | K111 | Calls wait after a heal, or for a replay | [Open](../tools/checker/PROMISES.md#known-exceptions) | None yet |
 | K112 | An edit of a record that the root has wrong exits 3 | [Open](bugs/a-wrong-base-stops-edits.md) | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
-| K113 | At 2.4 kbit/s, a boat's dials fill its link | [Partly fixed](bugs/dials-jam-a-thin-link.md) | `TestABoatThatHearsNoStationPacesItsSYNs` |
+| K113 | At 2.4 kbit/s, a boat's dials fill its link | [Open](bugs/dials-jam-a-thin-link.md) | None: only the benchmark shows it |
 | K114 | `sync --max-bytes` never finishes | [Open](what-a-call-costs.md) if the list of a kept query's matches doesn't fit. [Four other ways](what-a-cut-sync-keeps.md) and [two more](bugs/limited-syncs-that-never-ended.md) are fixed. 20,000 new matches under a limit of 20 kB did not show it, and took 96 syncs | `TestLimitedSyncsFinishARefresh`. What is open has none |
 | K115 | While stations fall silent, a command takes several timeouts | [Open](one-timeout-for-a-silent-station.md#still-open) | `TestKnownBugManyBriefTriesRenewATimeout` |
 | K116 | A starved `repair` exits late | [Open](bugs/starved-repair-exits-late.md) | `TestKnownBugAStarvedRepairExitsLate` |
@@ -919,7 +919,7 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | | Fixed | Proved | Open, in whole or part |
 |---|---|---|---|
 | Reproduced at `30dd7ed6` | 200 | 0 | 0 |
-| Found since | 137 | 1 | 5 |
+| Found since | 140 | 1 | 8 |
 
 ### Reproduced at `30dd7ed6`: edits
 | Bug | What goes wrong | Found by | State |
@@ -1277,7 +1277,7 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | `max-bytes-never-gets-the-shared-tags` | `sync --max-bytes` never ends after many new shared tags | operator's tools | [Fixed](bugs/limited-syncs-that-never-ended.md) |
 | `dry-run-downloads-the-shared-tags` | `sync --dry-run` fetches all new shared tags, and foretells none | operator's tools | [Fixed](bugs/limited-syncs-that-never-ended.md) |
 | `small-limits-cost-over-twice` | Syncs under a small limit can take six times the bytes of one | the property of links | [Open](bugs/limited-syncs-that-never-ended.md#what-is-left) |
-| `dials-jam-a-thin-link` | At 2.4 kbit/s, a serving boat's dials fill its link, and its first call exits 3 | the benchmark | [Partly fixed](bugs/dials-jam-a-thin-link.md) |
+| `dials-jam-a-thin-link` | At 2.4 kbit/s, a serving boat's dials fill its link, and its first call exits 3 | the benchmark | [Open](bugs/dials-jam-a-thin-link.md) |
 | `export-at-sea-waits` | At sea, an export with origins waits out its timeout | trial of the fixes to answers | [Fixed](bugs/export-at-sea-waits.md) |
 | `namesakes-without-positions-are-refused` | Two sites with a quadrat 1 and no positions are refused as one split event | trial of the fixes to answers | [Fixed](bugs/moved-haul-is-found-in-part.md) |
 | `a-summary-of-lists-is-no-json` | A list with an accent after an escape gives a line of `summary` that is no JSON | trial of the fixes to answers | [Fixed](bugs/one-name-in-many-spellings.md) |
@@ -1300,3 +1300,4 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | `a-relayed-correction-ends-exports` | A correction that comes by way of a third boat ends exports of a kept area at sea | trial of the fixes | [Open](bugs/a-relayed-correction-ends-exports.md) |
 | `review-says-an-undoer-added-the-record` | A record that a patch has saved counts as added by a later put or undo | trial of the fixes | [Fixed](bugs/review-says-an-undoer-added-the-record.md) |
 | `spent-syn-budget-never-reaches-a-station` | After a silence, a boat whose first stations are down never dials the others | trial of the fixes | [Fixed](bugs/spent-syn-budget-never-reaches-a-station.md) |
+| `review-misses-a-hidden-breach` | `review` counts nothing for a value that is the hidden side of a conflict, even if it breaks a rule | the page | [Open](bugs/review-misses-a-hidden-breach.md) |

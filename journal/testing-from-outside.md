@@ -221,3 +221,25 @@ In `edits-lack-a-commit`, it wanted an empty commit that the base already had.
 
 **Leads that nobody followed.** At a load of 200, small calls took 25 to 68 s behind calls of 9,000 to 45,000 edits. A `retire` beside small calls took 112 s.
 Sixteen reads of a merged record of 15 MB once reached 833 MiB, and so did 32 dry runs of `update` by a polygon of 3.6 MB.
+
+### The trials of the fixes
+Four more testers read the fixes and tried them: those to answers and edits, the page, the stations and links, and the later ones. They found 27 bugs, of which 12 came with a fix.
+Two fixes were undone for that: credits by record in a CSV export, and [a budget of SYNs](bugs/dials-jam-a-thin-link.md).
+The stations' fixes held in 123 rounds of faults at the seal, and in three recorded runs (seeds 9101 to 9103). Nobody has tried the fixes of the last trial's finds, or the page's since its trial.
+
+**Leads.** Of 14,000 records' histories of undoing, 30 ended better than at `8e119f03` and two worse, one of them with a field lost. Those were not shrunk or repeated.
+A record with no event stays exact in a publication, beside a protected one of its day, if either's position is flawed but in range, as by a lost minus sign.
+Repeating *Undo all* on oneself doubles the commits each time. An undo's message names a nameless member by its id.
+
+### What they cost
+`9e4d96b3` against `30dd7ed6`, alternately, three times each on an idle machine of 32 cores. The commands ran on the Argos archive, with 53,176 records.
+
+| | Before | Now |
+|---|---|---|
+| `bench portcall --case burst --small 10`: the slowest call, s | 25.4 to 27.6 | 23.3 to 26.2 |
+| Its slowest small call | 3.3 to 3.9 | 3.3 to 4.1 |
+| The stations' CPU | 175 to 231 | 164 to 181 |
+| A small caller's CPU before the call | 0.09 | 0.23 |
+| `review`, ms | 305 to 346 | 660 to 995 |
+
+`import`, `query`, `--species`, `summary`, `export`, `history` and `revert` were within each other's ranges. HTTP and Go were not timed.

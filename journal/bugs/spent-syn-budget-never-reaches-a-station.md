@@ -7,9 +7,9 @@
 **Cause.** The first three dials of each search are charged even when [the budget](dials-jam-a-thin-link.md) is spent. They kept it so, and
 no later dial sent anything.
 
-**Fix.** Beyond the budget, the later dials share two single SYNs a second. In one run of that case, all 8 boats then synced within 7.4 s.
+**The first fix.** Beyond the budget, the later dials share two single SYNs a second. In one run of that case, all 8 boats then synced within 7.4 s.
 
 **Cost.** Up to two more SYNs a second, with which [a link of 2.4 kbit/s can still jam](dials-jam-a-thin-link.md#still-open). A single SYN
 waits only 950 ms, so on a longer round trip a later station must still wait for the budget.
 
-**Test.** `TestABoatsFirstDialsLeaveALaterOneItsTurn`.
+**Fix.** The budget was undone, before any release had it.

@@ -214,19 +214,14 @@ type shaken struct {
 // race returns the first finished handshake, or the first definite failure.
 func (f *flight) race() (shaken, error) {
 	n, sockets, results := f.node, make(chan connected), make(chan shaken)
-	rank := n.racing.Add(1)
-	times := f.synTimes(rank)
+	times := f.synTimes(n.racing.Add(1))
 	defer n.racing.Add(-1)
 	var lastSYN, nextSYN, lastHandshake time.Time
 	var connecting []context.CancelFunc
-	connect := func(life time.Duration) (began bool) {
-		if life = f.allowed(life, rank); life == 0 {
-			return false
-		}
+	connect := func(life time.Duration) {
 		ctx, cancel := context.WithTimeout(f.ctx, life)
 		lastSYN, connecting = time.Now(), append(connecting, cancel)
 		go f.connect(ctx, sockets, results)
-		return true
 	}
 	look := time.NewTicker(turnTick)
 	defer look.Stop()
@@ -237,9 +232,8 @@ func (f *flight) race() (shaken, error) {
 				connecting[0]()
 			}
 		case !time.Now().Before(nextSYN):
-			if connect(times.life) {
-				nextSYN = time.Now().Add(times.interval - turnTick/2)
-			}
+			nextSYN = time.Now().Add(times.interval - turnTick/2)
+			connect(times.life)
 		case nudged && times.nudged > 0 && time.Since(lastSYN) > synSpacing:
 			connect(times.nudged)
 		}
@@ -268,8 +262,9 @@ func (f *flight) race() (shaken, error) {
 // synTimes says how often a flight begins a connect, how long that lasts, and how long one for a new caller does, if it makes any.
 type synTimes struct{ interval, life, nudged time.Duration }
 
-// synTimes takes how many flights are under way. A boat's SYNs could jam a thin link: see synBudget. So it leaves repeats
-// to the kernel, and only its first few flights wait long enough for so slow an answer.
+// synTimes takes how many flights are under way. A boat can't tell a link that is down from one that carries five packets
+// a second, and its SYNs alone could keep that jammed. So it leaves repeats to the kernel, and only its first few flights
+// wait long enough for so slow an answer.
 func (f *flight) synTimes(rank int64) synTimes {
 	switch lag := f.node.Lag(); {
 	case f.node.self.Role() == member.Station:
@@ -286,11 +281,6 @@ func (f *flight) connect(ctx context.Context, sockets chan<- connected, failures
 	start := time.Now()
 	dialer := net.Dialer{KeepAlive: -1}
 	socket, err := dialer.DialContext(ctx, "tcp", f.to.Addr)
-	e, ok := errors.AsType[*net.OpError](err)
-	timedOut := ok && e.Timeout()
-	if !timedOut && ctx.Err() == nil && f.isToShore() {
-		f.node.syns.answered()
-	}
 	if err == nil {
 		l := f.node.newSocket(socket)
 		if !offer(ctx, sockets, connected{l, l.firstRTT(time.Since(start))}) {
@@ -301,7 +291,7 @@ func (f *flight) connect(ctx context.Context, sockets chan<- connected, failures
 	if !errors.Is(err, syscall.ENETUNREACH) { // which sends nothing
 		f.node.meter.unanswered(time.Since(start) - synSpacing)
 	}
-	if !timedOut {
+	if e, ok := errors.AsType[*net.OpError](err); !ok || !e.Timeout() {
 		offer(ctx, failures, shaken{err: err})
 	}
 }

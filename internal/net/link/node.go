@@ -64,7 +64,6 @@ type Node struct {
 	tethers     tetherMemory
 	racing      atomic.Int64 // flights
 	slowDials   slowDials
-	syns        synBudget
 	buffers     sync.Pool // for every frameWriter
 	transport   *http.Transport
 	// Stations are trusted with more of this node's memory than other callers.
