@@ -812,7 +812,7 @@ and that an open one is in the known issues.
 | K110 | Losing the sequencer's site costs over 10 s | [Open](faults-on-real-machines.md) | None: only real machines show it |
 | K111 | Calls wait after a heal, or for a replay | [Open](../tools/checker/PROMISES.md#known-exceptions) | None yet |
 | K112 | An edit of a record that the root has wrong exits 3 | [Open](bugs/a-wrong-base-stops-edits.md) | `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute` |
-| K113 | At 2.4 kbit/s, a boat's dials fill its link | [Partly fixed](bugs/dials-jam-a-thin-link.md) | `TestABoatThatHearsNoStationPacesItsSYNs` |
+| K113 | At 2.4 kbit/s, a boat's dials fill its link | [Open](bugs/dials-jam-a-thin-link.md), though the dials are paced | `TestABoatThatHearsNoStationPacesItsSYNs` |
 | K114 | `sync --max-bytes` never finishes | [Open](what-a-call-costs.md) if the list of a kept query's matches doesn't fit. [Four other ways](what-a-cut-sync-keeps.md) and [two more](bugs/limited-syncs-that-never-ended.md) are fixed. 20,000 new matches under a limit of 20 kB did not show it, and took 96 syncs | `TestLimitedSyncsFinishARefresh`. What is open has none |
 | K115 | While stations fall silent, a command takes several timeouts | [Open](one-timeout-for-a-silent-station.md#still-open) | `TestKnownBugManyBriefTriesRenewATimeout` |
 | K116 | A starved `repair` exits late | [Open](bugs/starved-repair-exits-late.md) | `TestKnownBugAStarvedRepairExitsLate` |
