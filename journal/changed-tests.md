@@ -983,3 +983,7 @@ The reader wrote none of these changes, and read every test that had lost a line
 
 Eight tests of known bugs had stood among the proved limits or the chosen behaviour, on grounds that were only a cost. They are known issues again, and [the list](bug-list.md#the-205-rows-that-were-known-at-30dd7ed6) says why.
 The reader's one change to an older test gave the loss of power in `TestOverload_rootsKeepComing` a name, for a known bug to share.
+
+### After that reading
+Two later changes were read by someone who had written neither. `web/test/handins.test.js` had expected "changes 2 records" where the diff has one, and now wants one, and word of the other: that is stricter.
+`test/editmodel/undo.go` got the revert's new case for an unset. It restates the rule, so only the laws judge that. `TestManySearchesWaitForMemory` went with its queue, and its two successors were written by the fix's author.

@@ -223,7 +223,7 @@ In `edits-lack-a-commit`, it wanted an empty commit that the base already had.
 Sixteen reads of a merged record of 15 MB once reached 833 MiB, and so did 32 dry runs of `update` by a polygon of 3.6 MB.
 
 ### The trials of the fixes
-Four more testers read the fixes and tried them: those to answers and edits, the page, the stations and links, and the later ones. They found 27 bugs, of which 12 came with a fix.
+Four more testers read the fixes and tried them: those to answers and edits, the page, the stations and links, and the later ones. They found 27 bugs, of which at least 12 came with a fix.
 Two fixes were undone for that: credits by record in a CSV export, and [a budget of SYNs](bugs/dials-jam-a-thin-link.md).
 The stations' fixes held in 123 rounds of faults at the seal, and in three recorded runs (seeds 9101 to 9103). Nobody has tried the fixes of the last trial's finds, or the page's since its trial.
 
