@@ -22,7 +22,7 @@ RACED    = . ./cmd/... ./test/attack ./internal/station \
            $(addprefix ./internal/,base/memory base/op front/api front/control merge/fetch model/nodebatch store/chunk store/extsort) \
            $(addprefix ./internal/net/,directory exchange link member partial) \
            $(addprefix ./internal/station/,broadcast builder custody custody/check custody/transfer flight heartbeat homes inbox peers task)
-FLEETS   = $(addprefix ./tools/,checker fleet/... bench/...) ./internal/base/version
+FLEETS   = $(addprefix ./tools/,checker fleet/... bench/...) ./internal/base/version ./test/oracle
 THE_REST = $(filter-out $(shell go list $(E2E) $(RACED) $(FLEETS)),$(shell go list ./...))
 # A test chooses its lane by a mark on the line above its func:
 #   //test:large   It has many stations or records, which the race detector makes many times as costly. So it runs without
@@ -73,7 +73,8 @@ test-race:
 	CGO_ENABLED=1 $(TEST) -race -run '$(call marked,race)' ./internal/db/atlas ./internal/db/head
 	CGO_ENABLED=1 $(TEST) -race -p 1 -parallel 2 -run '$(call marked,large)' $(E2E)
 
-# The tools' tests run the binary, so the race detector would see only the tool. The large tests, all at once, have some 19,000 files open.
+# The tools' tests run the binary, so the race detector would see only the tool. The oracle's peers can't run niced, as a
+# swap waits only half a second for the shore. The large tests, all at once, have some 19,000 files open.
 test-fleets:
 	@$(MAKE) --no-print-directory test-page
 	$(TEST) $(FLEETS)

@@ -919,7 +919,7 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | | Fixed | Proved | Open, in whole or part |
 |---|---|---|---|
 | Reproduced at `30dd7ed6` | 200 | 0 | 0 |
-| Found since | 140 | 1 | 8 |
+| Found since | 141 | 1 | 9 |
 
 ### Reproduced at `30dd7ed6`: edits
 | Bug | What goes wrong | Found by | State |
@@ -1296,8 +1296,10 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | `waiting-searches-starve-kept-queries` | Two dozen searches that wait for a silent station make a kept query fail over HTTP | trial of the later fixes | [Fixed](bugs/requests-that-took-no-hold.md) |
 | `a-point-folds-a-symbol` | The types `Co.conc` and `CO.conc` are added up | trial of the later fixes | [Fixed](bugs/a-short-word-splits-a-type.md) |
 | `stale-origins-relicense-an-export` | An earlier export's `FILE.origins` gives its licence to the records that replace it | trial of the fixes | [Fixed](bugs/stale-origins-relicense-an-export.md) |
-| `two-undone-removals-leave-a-field-empty` | A field stays empty after the undos of its unset and of a concurrent put that lacks it | trial of the fixes | [Fixed](bugs/two-undone-removals-leave-a-field-empty.md) |
+| `two-undone-removals-leave-a-field-empty` | A field stays empty after the undos of its unset and of a concurrent put that lacks it | trial of the fixes | [Open](bugs/two-undone-removals-leave-a-field-empty.md) |
 | `a-relayed-correction-ends-exports` | A correction that comes by way of a third boat ends exports of a kept area at sea | trial of the fixes | [Open](bugs/a-relayed-correction-ends-exports.md) |
 | `review-says-an-undoer-added-the-record` | A record that a patch has saved counts as added by a later put or undo | trial of the fixes | [Fixed](bugs/review-says-an-undoer-added-the-record.md) |
 | `spent-syn-budget-never-reaches-a-station` | After a silence, a boat whose first stations are down never dials the others | trial of the fixes | [Fixed](bugs/spent-syn-budget-never-reaches-a-station.md) |
 | `review-misses-a-hidden-breach` | `review` counts nothing for a value that is the hidden side of a conflict, even if it breaks a rule | the page | [Open](bugs/review-misses-a-hidden-breach.md) |
+| `redo-of-an-unset-does-nothing` | A redo of an undone unset changes nothing, and lists nothing | trial of the last fixes | [Fixed](bugs/two-undone-removals-leave-a-field-empty.md) |
+| `data-set-row-joins-padded-names` | The page counts `Skua` and `Skua ` as one data set, whose search finds only the first | trial of the last fixes | [Fixed](bugs/data-set-row-joins-padded-names.md) |

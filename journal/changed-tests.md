@@ -986,4 +986,4 @@ The reader's one change to an older test gave the loss of power in `TestOverload
 
 ### After that reading
 Two later changes were read by someone who had written neither. `web/test/handins.test.js` had expected "changes 2 records" where the diff has one, and now wants one, and word of the other: that is stricter.
-`test/editmodel/undo.go` got the revert's new case for an unset. It restates the rule, so only the laws judge that. `TestManySearchesWaitForMemory` went with its queue, and its two successors were written by the fix's author.
+`test/editmodel/undo.go` got a new case for an unset, which was undone with its fix. `TestManySearchesWaitForMemory` went with its queue, and its two successors were written by the fix's author.

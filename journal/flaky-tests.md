@@ -198,3 +198,9 @@ These are traced or guessed at, and not changed. All failed only at loads of 100
 **All tests on a machine share one volatile folder.** In one run, `TestClonesOnBothSidesOfASplitLoseNothing` found a new writer, and the stations of two other attack tests
 waited after a restart as if they had been rebooted. By its files' dates, `/dev/shm/tidewater-0` had been emptied just then. Nothing in `make test` was found that does so.
 A peer whose clock is over three weeks ahead would, as under `checker run --clocks --plain`, so don't run one beside the tests.
+
+## A swap that was not given its half second
+`TestSequences` failed in two full runs, each time in another history with a swap. A swap waits 500 ms for what neither boat has, and otherwise carries the commit outside its head. That is allowed, but those histories go on as if it had not.
+The package ran at `nice -n 19` beside the raced tests. Pauses of 0.62 s gave both failures, in 3 of 68 runs, and one of them at `8e119f03` too.
+
+It now runs with the tools' tests, at the usual priority. The histories are unchanged, and a machine that stalls it for half a second can still fail them.

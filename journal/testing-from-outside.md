@@ -223,13 +223,13 @@ In `edits-lack-a-commit`, it wanted an empty commit that the base already had.
 Sixteen reads of a merged record of 15 MB once reached 833 MiB, and so did 32 dry runs of `update` by a polygon of 3.6 MB.
 
 ### The trials of the fixes
-Four more testers read the fixes and tried them: those to answers and edits, the page, the stations and links, and the later ones. They found 27 bugs, of which at least 12 came with a fix.
-Two fixes were undone for that: credits by record in a CSV export, and [a budget of SYNs](bugs/dials-jam-a-thin-link.md).
-The stations' fixes held in 123 rounds of faults at the seal, and in three recorded runs (seeds 9101 to 9103). Nobody has tried the fixes of the last trial's finds, or the page's since its trial.
+Five more testers read the fixes and tried them: those to answers and edits, the page, the stations and links, the later ones, and the last. They found 29 bugs, of which at least 14 came with a fix.
+Three fixes were undone for that: credits by record in a CSV export, [an unset's undo](bugs/two-undone-removals-leave-a-field-empty.md), and [a budget of SYNs](bugs/dials-jam-a-thin-link.md).
+The stations' fixes held in 123 rounds of faults at the seal, and in three recorded runs (seeds 9101 to 9103). Nobody has tried the fixes of the last trial's two finds.
 
 **Leads.** Of 14,000 records' histories of undoing, 30 ended better than at `8e119f03` and two worse, one of them with a field lost. Those were not shrunk or repeated.
 A record with no event stays exact in a publication, beside a protected one of its day, if either's position is flawed but in range, as by a lost minus sign.
-Repeating *Undo all* on oneself doubles the commits each time. An undo's message names a nameless member by its id.
+Repeating *Undo all* on oneself doubles the commits each time. An export over an NDJSON one leaves the old `FILE.credits.txt`. An undo's message names a nameless member by its id.
 
 ### What they cost
 `9e4d96b3` against `30dd7ed6`, alternately, three times each on an idle machine of 32 cores. The commands ran on the Argos archive, with 53,176 records.

@@ -465,11 +465,6 @@ func (s states) mayTakeBack(field string, since []string) (behind *Commit, ok bo
 	wasLeft := rival.field == "" && s.now.cellsOf(stamp).any(func(v cell) bool { // by the revert that brought another row back
 		return v.restored && v.origin == row.origin && v.by.Past.Has(s.origin)
 	})
-	isSet := func(v cell) bool { return v.value != "" }
-	unset := !s.added(field).any(isSet) && s.before.cellsOf(field).lackedBy(s.after).any(isSet)
-	if !rowStands && row.field != "" && (rival.field == "" || !isValue(rival)) && unset && !wasLeft { // the new row lacks the field too
-		return row.origin, s.stands(field)
-	}
 	return rival.origin, s.stands(field) && (rowStands || rival.field != "" && isValue(rival) || wasLeft)
 }
 

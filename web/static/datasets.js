@@ -28,7 +28,7 @@ async function groupsOf(search, root) {
   const answer = await api.get('summary', { ...search, root, by: naming.join(',') });
   const joined = new Map();
   for (const group of answer.groups) {
-    const names = naming.map(name => [name, group[name]?.length === 0 ? null : plain(group[name]).trim() || null]);
+    const names = naming.map(name => [name, group[name]?.length === 0 || !plain(group[name]).trim() ? null : plain(group[name])]);
     const key = JSON.stringify(names);
     joined.set(key, { ...Object.fromEntries(names), records: group.records + (joined.get(key)?.records ?? 0) });
   }

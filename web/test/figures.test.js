@@ -87,6 +87,20 @@ test('what the page offers is found', { skip }, async t => {
   });
 });
 
+test('data sets whose names differ by a space have a row each', { skip }, async t => {
+  const { station, open } = await shore(t);
+  station.commit(put('a', { datasetName: 'Skua' }), put('b', { datasetName: 'Skua ' }), put('c', { datasetName: 'Skua ' }));
+  await station.serve();
+  for (const [i, records] of ['2', '1'].entries()) {
+    const page = await open(`${station.url}#dataset=none`, laptop);
+    await press(page, 'List the data sets');
+    const row = page.locator('#panel tbody tr').nth(i);
+    assert.equal(await row.locator('td').last().textContent(), records);
+    await row.getByRole('button').click();
+    await shows(page, '#summary', new RegExp(`^${records} record`));
+  }
+});
+
 test('the notice of an import’s breaches goes with its undoing', { skip }, async t => {
   const { station, open } = await shore(t);
   const path = `${station.dir}.csv`;

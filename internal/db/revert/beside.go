@@ -220,16 +220,8 @@ func (u undoing) mayTakeBack(name record.Name, since names) (behind record.Dot, 
 		return rival.origin, true
 	case isMark(name), removed:
 		return record.Dot{}, !since.has(name) && !since.has(stampField)
-	case !rowStands && hasRow && (!hasRival || rival.removal) && u.unset(name) && !u.wasLeftAlone(row): // the new row lacks the field too
-		return row.origin, u.stands(name)
 	}
 	return rival.origin, u.stands(name) && (rowStands || hasRival && !rival.removal || !hasRival && u.wasLeftAlone(row))
-}
-
-// unset reports whether the target removed the value that a field had.
-func (u undoing) unset(name record.Name) bool {
-	isValue := func(c cell) bool { return !c.value.IsNull() }
-	return !slices.ContainsFunc(u.added(name), isValue) && slices.ContainsFunc(u.before.lackedBy(u.after, name), isValue)
 }
 
 // wasLeftAlone reports whether a row was brought back by a revert that had seen the target, and so left its values alone.
