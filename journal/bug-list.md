@@ -919,7 +919,7 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | | Fixed | Proved | Open, in whole or part |
 |---|---|---|---|
 | Reproduced at `30dd7ed6` | 200 | 0 | 0 |
-| Found since | 141 | 1 | 9 |
+| Found since | 141 | 1 | 10 |
 
 ### Reproduced at `30dd7ed6`: edits
 | Bug | What goes wrong | Found by | State |
@@ -1303,3 +1303,4 @@ The tables above, but for the 205 rows, are as they were at that commit. [The wr
 | `review-misses-a-hidden-breach` | `review` counts nothing for a value that is the hidden side of a conflict, even if it breaks a rule | the page | [Open](bugs/review-misses-a-hidden-breach.md) |
 | `redo-of-an-unset-does-nothing` | A redo of an undone unset changes nothing, and lists nothing | trial of the last fixes | [Fixed](bugs/two-undone-removals-leave-a-field-empty.md) |
 | `data-set-row-joins-padded-names` | The page counts `Skua` and `Skua ` as one data set, whose search finds only the first | trial of the last fixes | [Fixed](bugs/data-set-row-joins-padded-names.md) |
+| `a-chunk-is-missing-on-a-full-disk` | On a full disk and a busy machine, `diff` and `changes` now and then exit 1 | the reproductions | [Open](bugs/a-chunk-is-missing-on-a-full-disk.md) |
