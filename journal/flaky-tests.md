@@ -204,3 +204,7 @@ A peer whose clock is over three weeks ahead would, as under `checker run --cloc
 The package ran at `nice -n 19` beside the raced tests. Pauses of 0.62 s gave both failures, in 3 of 68 runs, and one of them at `8e119f03` too.
 
 It now runs with the tools' tests, at the usual priority. The histories are unchanged, and a machine that stalls it for half a second can still fail them.
+
+## A fleet that never formed
+`TestAStationThatHasLostNotesChecksAllItsRunsAgain` failed once, in a full run beside all the reproductions, at a load of 100 to 145. It had passed in the run before, of the same code.
+It never reached its subject: five stations took each other for silent, and a join gave up with "most witnesses have yet to note this token as used". The test took 162 s. That is not traced, and may be a stall of the product.
